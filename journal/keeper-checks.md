@@ -1,6 +1,6 @@
 # What keepers check, and when
 
-Later, samples were [striped](keepers-check-each-other.md) over the keepers, and [load came to stop the clock](load-is-no-silence.md).
+Later, samples were [striped](keepers-check-each-other.md) over the keepers, [load came to stop the clock](load-is-no-silence.md), and [calls were gathered](calls-at-once.md).
 
 **Decision.** Each keeper polls its own view of the claims, and decides alone. It runs a claim's last few samples at once, the rest when the tally has gone quiet, and calls second committees only if it would otherwise take longer than the first round did. None of this is in the rules.
 

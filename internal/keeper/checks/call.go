@@ -1,11 +1,13 @@
 package checks
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
@@ -17,7 +19,9 @@ const (
 	// secondCheckers is how many slots of a second committee check each listed sample.
 	secondCheckers = committee.SecondSlots * vote.SecondWindow / puzzle.Samples
 	// mostCalled bounds the claims of one command.
-	mostCalled = 1 << 15
+	mostCalled = 1 << 17
+	// The first call waits no longer once the claims that still get votes are one for every stragglerShare that do not.
+	stragglerShare = 10
 )
 
 // timedJobs sums the jobs that a keeper has run in an epoch.
@@ -43,57 +47,121 @@ func (t *timedJobs) usualSampleTime() time.Duration {
 
 func (e *epoch) usualSampleTime() time.Duration { return min(e.sampleTime, e.timed.usualSampleTime()) }
 
-// callSecondCommittees hands the costliest claims to second committees, so that those
-// and the keeper finish together. A sample costs validators 64 times what it costs a keeper,
-// so it does that only if the keeper alone would take longer than the first round did.
+// gap is what this keeper would have to run of a claim whose votes have stopped, unless its second committee is called.
+type gap struct {
+	claim uint32
+	// listed counts the samples that a call would list, and own those of them that are this keeper's to compute.
+	listed, own uint8
+	// invalid counts such votes of the claim's first committee.
+	invalid uint8
+	// queued is set if the samples are in the queue. Otherwise they wait for the claim's bonded samples.
+	queued bool
+}
+
+// calls is what a planner knows of its class's calls.
+type calls struct {
+	// gaps are those of the last survey, and voting counts the claims that it found still getting votes.
+	gaps   []gap
+	voting int
+	// called counts the claims that any keeper has called.
+	called int
+	// gatheringSince is when a call last happened, or was not worth making.
+	gatheringSince time.Duration
+	// underWay is set while this keeper's call is being logged.
+	underWay bool
+}
+
+// noteGap notes a callable claim whose votes have stopped. One that most of its committee has found valid does not wait
+// for its bonded samples, which may take keepers the whole round. Any other may be a fake, which those find at far less cost.
+func (p *classPlanner) noteGap(view *ledger.View, now Moment, index uint32, cover court.Cover, queued bool) {
+	c := &p.epoch.claims[index]
+	if !queued && 2*cover.Valid <= committee.Slots {
+		return
+	}
+	listed := cover.Uncovered.Without(vote.Spot())
+	share, _ := p.share(view, now.Live, index, cover, 0)
+	own := listed.Within(share).Within(cover.Wanted).Without(c.running).Without(c.ahead.computed())
+	if !own.Empty() {
+		p.epoch.calls.gaps = append(p.epoch.calls.gaps, gap{index, uint8(listed.Len()), uint8(own.Len()), uint8(cover.Invalid), queued})
+	}
+}
+
+// callSecondCommittees gathers the claims that are worth it into few calls. Each call wakes every host, and costs
+// keepers a ballot from each. journal/calls-at-once.md has the figures.
 func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
-	e := p.epoch
-	if e.calling || e.voted == 0 {
+	e, calls := p.epoch, &p.epoch.calls
+	if calls.underWay || e.voted == 0 {
 		return
 	}
-	spare := e.spareVotes(view.Summary().GetCounts())
-	if spare < 0 {
+	firstRound := e.lastVotes / time.Duration(e.voted)
+	claims := e.worthCalling(view.Summary().GetCounts(), firstRound, max(len(now.Live), 1))
+	if len(claims) == 0 {
+		calls.gatheringSince = now.Now
 		return
 	}
-	firstRound := float64(e.lastVotes) / float64(e.voted)
-	// These are the times that one sample adds. A call lists about as many samples of every other keeper as of this one.
-	keeperCost := float64(e.usualSampleTime()) / float64(e.workers)
-	committeeCost := firstRound * secondCheckers * float64(max(len(now.Live), 1)) / (float64(e.voted) * committee.Slots * vote.Window)
-	keeperTime, committeeTime := 0.0, float64(callDelay)
-	for _, t := range e.queue {
-		switch t.kind {
-		case knownHost, newcomer:
-			keeperTime += keeperCost * float64(t.samples.Without(e.claims[t.claim].ahead.computed()).Len())
-		case called:
-			committeeTime += committeeCost * float64(t.samples.Len())
-		}
-	}
-	if keeperTime < firstRound || float64(e.usualInvalid()) > spare {
+	votesAreIn := calls.called == 0 && calls.voting*stragglerShare <= len(calls.gaps)
+	if !votesAreIn && now.Now-calls.gatheringSince < firstRound/2 && len(claims) < mostCalled {
 		return
-	}
-	call := &pb.Call{Epoch: view.Number(), Keeper: p.config.Keeper}
-	for _, t := range slices.Backward(e.queue) {
-		samples := float64(t.samples.Without(vote.Spot()).Without(e.claims[t.claim].ahead.computed()).Len())
-		if t.kind >= called || !t.callable || samples == 0 || float64(t.invalid) > spare {
-			continue
-		}
-		keeperTime, committeeTime = keeperTime-keeperCost*samples, committeeTime+committeeCost*samples
-		if committeeTime > keeperTime || len(call.GetClaims()) == mostCalled {
-			break
-		}
-		call.Claims = append(call.Claims, t.claim)
 	}
 	// A call that no other keeper has matched changes nothing the second time.
-	command := &pb.Command{Kind: &pb.Command_Call{Call: call}}
-	if len(call.GetClaims()) == 0 || !view.Preview(command).Changes {
+	command := &pb.Command{Kind: &pb.Command_Call{Call: &pb.Call{Epoch: view.Number(), Keeper: p.config.Keeper, Claims: claims}}}
+	if !view.Preview(command).Changes {
 		return
 	}
-	e.calling = true
+	calls.underWay = true
 	p.config.Submit(command, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		e.calling = false
+		calls.underWay = false
 	})
+}
+
+// worthCalling returns the costliest claims, so many that their second committees and the keeper finish together. A sample
+// costs validators 64 times what it costs a keeper, so it returns none unless they spare the keeper as long as the first round took.
+func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration, liveKeepers int) (claims []uint32) {
+	spare := e.spareVotes(counts)
+	if spare < 0 || float64(e.usualInvalid()) > spare {
+		return nil
+	}
+	// These are the times that one sample adds. A call lists about as many samples of every other keeper as of this one.
+	keeperCost := float64(e.usualSampleTime()) / float64(e.workers)
+	committeeCost := float64(firstRound) * secondCheckers * float64(liveKeepers) / (float64(e.voted) * committee.Slots * vote.Window)
+	ownSamples, calledSamples := e.samplesLeft()
+	keeperTime, committeeTime := keeperCost*float64(ownSamples), float64(callDelay)+committeeCost*float64(calledSamples)
+	slices.SortFunc(e.calls.gaps, func(a, b gap) int { return cmp.Or(cmp.Compare(b.listed, a.listed), cmp.Compare(b.claim, a.claim)) })
+	spared := 0.0
+	for _, g := range e.calls.gaps {
+		if float64(g.invalid) > spare {
+			continue
+		}
+		keeperTime, committeeTime = keeperTime-keeperCost*float64(g.own), committeeTime+committeeCost*float64(g.own)
+		if committeeTime > keeperTime || len(claims) == mostCalled {
+			break
+		}
+		claims, spared = append(claims, g.claim), spared+keeperCost*float64(g.own)
+	}
+	if spared < float64(firstRound) {
+		return nil
+	}
+	return claims
+}
+
+// samplesLeft counts the samples that this keeper has to run, and those that it expects second committees to cover.
+func (e *epoch) samplesLeft() (own, ofCommittees int) {
+	for _, t := range e.queue {
+		switch t.kind {
+		case knownHost, newcomer:
+			own += t.samples.Without(e.claims[t.claim].ahead.computed()).Len()
+		case called:
+			ofCommittees += t.samples.Len()
+		}
+	}
+	for _, g := range e.calls.gaps {
+		if !g.queued {
+			own += int(g.own)
+		}
+	}
+	return own, ofCommittees
 }
 
 // spareVotes returns how many of a committee's 128 slots have voted beyond the share that a second committee needs to cover
@@ -104,14 +172,12 @@ func (e *epoch) spareVotes(counts *pb.Counts) float64 {
 	return (turnout - float64(vote.SecondNeed)/secondCheckers) * committee.Slots
 }
 
-// usualInvalid returns the median number of invalid votes on the queued claims. Such votes cover no more than silence
+// usualInvalid returns the median number of invalid votes on the claims that could be called. Such votes cover no more than silence
 // does. One claim's number is a poor guide to its second committee, and a few false claims would mislead a mean.
 func (e *epoch) usualInvalid() uint8 {
 	var invalid []uint8
-	for _, t := range e.queue {
-		if t.kind < called && t.callable {
-			invalid = append(invalid, t.invalid)
-		}
+	for _, g := range e.calls.gaps {
+		invalid = append(invalid, g.invalid)
 	}
 	if len(invalid) == 0 {
 		return 0

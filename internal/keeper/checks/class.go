@@ -73,7 +73,7 @@ type epoch struct {
 	allowance int
 	// underWay counts the rulings that are being worked out or logged.
 	underWay int
-	calling  bool
+	calls    calls
 	// nextAhead is the first claim that the keeper has not worked ahead on, and unprepared counts the unopened ones from there.
 	nextAhead  uint32
 	unprepared int

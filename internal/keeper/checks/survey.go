@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 
@@ -25,13 +26,10 @@ const (
 
 // task is some samples of one claim that this keeper should run.
 type task struct {
-	claim    uint32
-	kind     uint8
-	callable bool
+	claim uint32
+	kind  uint8
 	// due counts the samples that the claim needs of all keepers together.
-	due uint8
-	// invalid counts such votes of the claim's first committee.
-	invalid uint8
+	due     uint8
 	samples vote.Samples
 	// disputed and foreseen are set once the task is in a job.
 	disputed, foreseen vote.Samples
@@ -41,6 +39,7 @@ type task struct {
 func (p *classPlanner) survey(view *ledger.View, now Moment) {
 	e := p.epoch
 	e.queue, e.idleAt, e.unprepared = e.queue[:0], view.Index(), 0
+	e.calls.gaps, e.calls.voting = e.calls.gaps[:0], 0
 	e.pending = slices.DeleteFunc(e.pending, func(index uint32) bool {
 		final := p.look(view, now, index)
 		switch {
@@ -48,6 +47,9 @@ func (p *classPlanner) survey(view *ledger.View, now Moment) {
 			e.lastProgress = e.listened
 		case e.claims[index].opened:
 			e.idleAt = 0
+			if w := &e.claims[index].waiting; w.votes < committee.Slots && !e.quietForLong(w) {
+				e.calls.voting++
+			}
 		case index >= e.nextAhead:
 			e.unprepared++
 		}
@@ -108,17 +110,21 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 		c.dueSince = now.Now
 	}
 	c.due = due
+	switch {
+	case cover.Called && !c.called:
+		c.called, c.reach = true, view.SecondReach(index)
+		e.calls.called, e.calls.gatheringSince = e.calls.called+1, now.Now
+	case cover.Callable && cover.Disputed.Empty() && (cover.ToCome == 0 || e.quietForLong(&c.waiting)):
+		p.noteGap(view, now, index, cover, due == cover.Uncovered)
+	}
 	samples := c.worthRunning(due, cover, now.Now).Without(c.running)
 	if samples.Empty() {
 		return
 	}
 	own, overdue := p.share(view, now.Live, index, cover, now.Now-c.dueSince)
-	t := task{claim: index, kind: newcomer, due: uint8(due.Len()), callable: cover.Callable && cover.Disputed.Empty(), invalid: uint8(cover.Invalid)}
+	t := task{claim: index, kind: newcomer, due: uint8(due.Len())}
 	if isKnown {
 		t.kind = knownHost
-	}
-	if cover.Called && !c.called {
-		c.called, c.reach = true, view.SecondReach(index)
 	}
 	t.samples = samples.Within(own).Without(c.reach)
 	e.enqueue(t)

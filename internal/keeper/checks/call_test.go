@@ -1,0 +1,95 @@
+package checks
+
+import (
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+// asOnAModule bonds only the first samples, so that keepers run those of a claim before any other.
+func (w *world) asOnAModule() {
+	for _, k := range w.keepers {
+		w.next(k)
+		k.classes[0].epoch.bonded = vote.Spot()
+	}
+}
+
+func (w *world) voteInvalid(hosts []*ledgertest.Host, at time.Duration) {
+	w.at(at, func() {
+		for _, h := range hosts {
+			w.batch = append(w.batch, h.BallotCommand(h.BallotOf(protocol.FirstRound, h.Votes(protocol.FirstRound, ledgertest.Guessing)...)))
+		}
+	})
+}
+
+// callsUntil runs a world, and returns in how many entries claims were called. Each of those wakes every host.
+func (w *world) callsUntil(end time.Duration) (calls int) {
+	for w.now < end {
+		before := w.counts().GetCalled()
+		w.step()
+		if w.counts().GetCalled() > before {
+			calls++
+		}
+	}
+	return calls
+}
+
+func TestStalledClaimsAreCalledTogetherWhileTheirBondedSamplesWait(t *testing.T) {
+	const hosts, silent, invalid = 200, 40, 10
+	w := newWorld(t, 3, equalWeights(hosts), 0)
+	// The bonded samples alone take each keeper 8 s.
+	w.sampleTime = 60 * ms
+	w.asOnAModule()
+	w.open(w.Hosts)
+	w.voteInvalid(w.Hosts[:invalid], time.Second)
+	w.vote(w.Hosts[invalid+silent:], protocol.FirstRound, time.Second, 2*time.Second)
+	calls := w.callsUntil(5 * time.Second)
+	soon := w.counts().GetCalled()
+	calls += w.callsUntil(10 * time.Second)
+	if 10*soon < 9*hosts || calls > 3 {
+		t.Errorf("%d claims were called within 5 s, and there were %d calls: {%v}", soon, calls, w.counts())
+	}
+}
+
+// Every slot votes, so each claim's tally is complete by itself, with no silence to wait for.
+func TestClaimsThatStallOneByOneAreGatheredIntoFewCalls(t *testing.T) {
+	const hosts, cartel, group = 300, 75, 15
+	w := newWorld(t, 3, equalWeights(hosts), 0)
+	w.sampleTime = 10 * ms
+	w.asOnAModule()
+	for first := 0; first < hosts; first += group {
+		at := 2*time.Second + time.Duration(first)*5*ms
+		w.at(at, func() { w.open(w.Hosts[first : first+group]) })
+		w.voteInvalid(w.Hosts[:cartel], at+10*ms)
+		w.vote(w.Hosts[cartel:], protocol.FirstRound, at+10*ms, at+10*ms)
+	}
+	if calls := w.callsUntil(8 * time.Second); 2*w.counts().GetCalled() < hosts || calls > 3 {
+		t.Errorf("there were %d calls: {%v}", calls, w.counts())
+	}
+}
+
+func TestAFloodOfFakesBaitsNoSecondCommittee(t *testing.T) {
+	const hosts, silent, fakes = 100, 25, 100
+	w := newWorld(t, 3, append(equalWeights(hosts), make([]uint64, fakes)...), fakes)
+	w.sampleTime = 60 * ms
+	w.asOnAModule()
+	// Half of the fakes get invalid votes. The others are opened after the ballots are made, and get none.
+	w.open(w.Hosts[:hosts+fakes/2])
+	w.vote(w.Hosts[silent:hosts], protocol.FirstRound, time.Second, time.Second)
+	w.at(time.Second, func() { w.open(w.Hosts[hosts+fakes/2:]) })
+	calledFakes := map[uint32]bool{}
+	for w.now < 8*time.Second {
+		w.runTo(w.now + 10*ms)
+		for claim := uint32(hosts); claim < hosts+fakes; claim++ {
+			if w.Open().Cover(claim, 1).Called {
+				calledFakes[claim] = true
+			}
+		}
+	}
+	if called := w.counts().GetCalled(); len(calledFakes) > 0 || called < hosts/2 {
+		t.Errorf("%d fakes were called, among %d claims", len(calledFakes), called)
+	}
+}
