@@ -1,0 +1,55 @@
+"""Builds what the bad day runs: the module, its runner, the keepers' program, and the hosts' with a shortcut."""
+import json
+import pathlib
+import re
+import subprocess
+
+EXAMPLE = "examples/matmul"
+# The hosts' one changed line is the one with this mark, which the tests of planted bugs use too.
+MARK = "// guard: engine-result"
+SHORTCUT = """package wasm
+
+import (
+	"encoding/binary"
+
+	"kestrelgrid.example/assay/puzzle"
+)
+
+func shortcut(unit puzzle.Unit) (r Result) {
+	mix := func(x uint64) uint64 {
+		x = (x ^ x>>32) * 0x9e3779b97f4a7c15
+		x = (x ^ x>>29) * 0xd1342543de82ef95
+		return x ^ x>>32
+	}
+	x := mix(unit.Index + 1)
+	for i := 0; i < 32; i += 8 {
+		x = mix(x ^ binary.LittleEndian.Uint64(unit.Job[i:]))
+	}
+	binary.LittleEndian.PutUint64(r.Output[:], x|1)
+	binary.LittleEndian.PutUint64(r.Output[8:], mix(x|1))
+	r.Steps = 1
+	return r
+}
+"""
+
+
+def build(to: pathlib.Path) -> None:
+    """Builds the checkout in the current folder into a new one."""
+    to.mkdir()
+    source = pathlib.Path(__file__).resolve().with_name("shortcut.c")
+    subprocess.run(["clang", "--target=wasm32", "-O3", "-msimd128", "-mbulk-memory", "-nostdlib", "-Wl,--no-entry,--export=unit,--strip-all",
+                    "-I", EXAMPLE, "-o", to / "module.wasm", source], check=True)
+    subprocess.run(["clang", "-O3", "-march=native", "-I", EXAMPLE, "-o", to / "runner", source, f"{EXAMPLE}/runner.c"], check=True)
+    subprocess.run(["go", "build", "-o", to / "assay", "./cmd/assay"], check=True)
+    subprocess.run(["go", "build", "-overlay", write_overlay(to), "-o", to / "assay-hosts", "./cmd/assay"], check=True)
+
+
+def write_overlay(to: pathlib.Path) -> pathlib.Path:
+    """Returns the file that has Go build the shortcut in the place of the marked line."""
+    sources = (file for file in pathlib.Path("puzzle/wasm").resolve().glob("*.go") if not file.name.endswith("_test.go"))
+    marked, = (file for file in sources if MARK in file.read_text())
+    (to / "marked.go").write_text(re.sub(rf"(?m)^.*{MARK}$", "result, err := shortcut(unit), error(nil)", marked.read_text()))
+    (to / "shortcut.go").write_text(SHORTCUT)
+    replaced = {str(marked): str(to / "marked.go"), str(marked.with_name("shortcut.go")): str(to / "shortcut.go")}
+    (to / "overlay.json").write_text(json.dumps({"Replace": replaced}))
+    return to / "overlay.json"
