@@ -2,6 +2,7 @@
 import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { Activation } from "./activation.js";
+import { backupsOf } from "./backups.js";
 import { isBlsKey, threshold } from "./bls.js";
 import { keepOrder } from "./roles.js";
 import { MAIN, checkClasses, withShared, type MachineClass } from "./classes.js";
@@ -52,8 +53,7 @@ export class Books {
   readonly orders = new Map<string, pb.PastOrder>();
   /** By subject, in the order in which they were set. */
   readonly cutoffs: Map<string, pb.Cutoff>;
-  /** By ID. */
-  readonly backups: Map<bigint, pb.Backup>;
+  readonly backups: ReturnType<typeof backupsOf>;
   /** The key of each keeper that may sign this epoch's batches, by ID. */
   readonly signers = new Map<bigint, Uint8Array>();
   /** This epoch's facts so far. */
@@ -95,7 +95,6 @@ export class Books {
   /** The operator's. */
   recovery: pb.Recovery | undefined;
   payoutDelayMs: bigint;
-  backupsClosed: boolean;
   readonly activation: Activation;
   /** The index and stamp of the entry being applied. */
   index: bigint;
@@ -145,7 +144,7 @@ export class Books {
     this.roster = roster;
     this.nextRoster = next;
     this.addSigners();
-    this.backups = new Map(start.backups.map((backup) => [backup.id, backup]));
+    this.backups = backupsOf(this);
     this.holdEpoch = start.holdEpoch;
     this.paymentsKey = start.paymentsKey;
     this.nextClasses = start.classes;
@@ -154,7 +153,6 @@ export class Books {
     this.usage = start.usage;
     this.recovery = start.recovery;
     this.payoutDelayMs = start.payoutDelayMs;
-    this.backupsClosed = start.backupsClosed;
     this.activation = new Activation(this);
     this.index = start.index;
     this.now = start.stamp;
@@ -302,8 +300,7 @@ export class Books {
       cutoffs: [...this.cutoffs.values()].filter((c) =>
         c.subject.startsWith(ENROLMENT) ? c.epoch === this.epoch : lasts(c),
       ),
-      backups: [...this.backups.values()].sort((a, b) => Number(a.id - b.id)),
-      backupsClosed: this.backupsClosed,
+      ...this.backups.close(),
       previousHash: this.startHash,
       ...(this.rules > 1 && { dueAt: this.timetable.nextDueAt, tableOrigin: origins.get(MAIN) }),
     });

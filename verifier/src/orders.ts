@@ -2,7 +2,7 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { lease } from "./absences.js";
-import { forgetBackup } from "./backups.js";
+import { checkListings } from "./backups.js";
 import { blsSignedBy } from "./bls.js";
 import type { Books } from "./books.js";
 import { MAIN, classesAfter, fit } from "./classes.js";
@@ -44,6 +44,7 @@ export function checkSignedOrder(books: Books, version: number, order: pb.Order)
   checkOrder(version, order);
   checkAdditions(order);
   checkGrants(order.grants, false);
+  checkListings(order.listBackups);
   if (roster && version > 1) {
     within("its roster", () => {
       checkSuccessions(books, roster);
@@ -124,6 +125,7 @@ function enter(books: Books, order: pb.Order, role: string, mayName: boolean, gr
     tryTransfers(books, order, mayName),
   ];
   if (!settings || !keys || !tried || !fitsRoster(books, order) || !allows(books, order)) return false;
+  if (!books.backups.allow(order)) return false;
   const { changed, short } = tried;
   const made = order.transfers.filter((_, place) => !short.includes(place));
   if (grant) {
@@ -155,8 +157,7 @@ function enter(books: Books, order: pb.Order, role: string, mayName: boolean, gr
   for (const key of order.thaw) changePayee(books.account(key), { frozen: false });
   if (order.roster) enterRoster(books, order.roster);
   books.holdEpoch = order.holdEpoch ?? books.holdEpoch;
-  if (order.forgetBackup !== undefined) forgetBackup(books, order.forgetBackup);
-  books.backupsClosed = order.closeBackups ?? books.backupsClosed;
+  books.backups.order(order);
   if (order.upgrade) books.activation.order(order.upgrade);
   if (order.recovery) appoint(books, books, order.recovery);
   const couldNotDebit = books.rules === 6 && !!grant && !grant.rights.includes(pb.Right.DEBIT);

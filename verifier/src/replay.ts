@@ -2,7 +2,6 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { checkPause, pause } from "./absences.js";
-import { noteBackup } from "./backups.js";
 import { checkBallot } from "./ballots.js";
 import { checkBatch } from "./batches.js";
 import type { Books } from "./books.js";
@@ -276,7 +275,7 @@ export class Replay {
         return demand(0n <= kind.value.since && kind.value.since <= kind.value.until, "its span is malformed");
       case "backup":
         demand(this.version >= 5, `version ${this.version} has no backup`);
-        return this.outdated ? undefined : noteBackup(this.books, kind.value);
+        return this.outdated ? undefined : this.books.backups.hear(kind.value);
       case "closing":
         demand(this.version >= 5, `version ${this.version} has no closing`);
         return this.closeOut?.close(kind.value);
@@ -433,6 +432,7 @@ export class Replay {
   /** Drops what the keepers of a generation had begun, if they have been replaced. */
   private noteKeepersSince(generation: bigint): void {
     if (this.books.roster.generation === generation) return;
+    this.books.backups.changeKeepers();
     this.shares.clear();
     if (this.stage.phase === "court") this.stage.court.changeKeepers();
   }

@@ -26,7 +26,10 @@ export function subjectsOf(books: Books, order: Order): { heeded: string[]; set:
     ...order.grants.map(({ key }): Row => [keySubject(key), true]),
     ["recovery", recovery],
     ["operator key", recovery?.countersigner.length],
-    ["backups", order.closeBackups !== undefined || (rules6 && order.forgetBackup !== undefined)],
+    [
+      "backups",
+      order.listBackups.length > 0 || order.closeBackups !== undefined || (rules6 && order.forgetBackup !== undefined),
+    ],
     [keySubject(paymentsKey ?? EMPTY), paymentsKey?.length, rules6 && paymentsKey?.length],
     ...[...order.freeze, ...order.thaw].map((key): Row => [`frozen ${hex(key)}`, rules6]),
     [order.keeps, order.keeps],

@@ -38,12 +38,13 @@ export function heartbeat({ dice, odds, books }: Scene, servingSince: bigint, st
   return since <= until ? { case: "heartbeat", value: create(pb.HeartbeatSchema, { since, until, told }) } : undefined;
 }
 
-export function backup({ dice, books, keeper }: Scene): Kind {
+export function backup({ dice, books, keeper, version }: Scene): Kind {
   const id = BigInt(dice.below(dice.pick([2, 12, 12])));
   const index = greatest(books.index + dice.pick([1n, 0n, 0n, -40n]), 0n);
+  const forAnswers = version >= 7 && dice.oneIn(4) && { feeders: [keeper], unlisted: true, loneFeeder: keeper };
   return {
     case: "backup",
-    value: create(pb.BackupSchema, { id, keeper, index, stamp: books.now, epoch: books.epoch }),
+    value: create(pb.BackupSchema, { id, keeper, index, stamp: books.now, epoch: books.epoch, ...forAnswers }),
   };
 }
 

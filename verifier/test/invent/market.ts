@@ -137,6 +137,8 @@ export class Market {
       const epoch = this.scene.lastEpoch + dice.pick([1n, 2n]);
       order.upgrade = create(pb.UpgradeSchema, { version: books.rules + dice.pick([-1, 0, 1, 1, 1, 2]), epoch });
     }
+    if (this.scene.version >= 7 && dice.oneIn(6)) order.listBackups = this.listings();
+    if (dice.oneIn(8)) order.forgetBackup = BigInt(dice.below(12));
     if (dice.oneIn(12)) order.closeBackups = dice.oneIn(2);
     if (this.scene.version >= 6 && dice.oneIn(8))
       order.keeps = dice.pick(["operator key", "recovery", `class ${dice.pick(CLASSES)}`]);
@@ -144,6 +146,12 @@ export class Market {
     if (dice.oneIn(3) && !order.class && !order.upgrade)
       return this.keyring.give("market", order, dice.pick(this.keyring.payers).key);
     return this.keyring.give("market", order);
+  }
+
+  private listings(): pb.ListedBackup[] {
+    const { dice, keeper } = this.scene;
+    const ids = Array.from({ length: 11 }, (_, i) => BigInt(i + 1)).filter(() => dice.oneIn(4));
+    return ids.slice(0, 8).map((id) => create(pb.ListedBackupSchema, { id, loneFeeder: dice.pick([0n, keeper]) }));
   }
 
   private classOrder(): OrderFields {

@@ -25,6 +25,11 @@ interface Step extends Pick<Scene, "books" | "replay"> {
   was: { rules: number; phase: Phase; now: bigint; onHold: boolean; orders: Set<string>; nextParams: Uint8Array };
 }
 
+function listedIDs(books: Step["books"]): bigint[] {
+  const kept = books.backups.close();
+  return ("backups" in kept ? kept.backups : kept.listedBackups).map(({ id }) => id);
+}
+
 /** The entry's first command, if it is a new order and no time passed before it. */
 function leadingOrder({ commands: [first], books, was }: Step): (pb.Order & { done: boolean }) | undefined {
   if (first?.case !== "order" || books.now !== was.now || was.orders.has(first.value.id)) return undefined;
@@ -143,8 +148,8 @@ const WITH_SIGNED_BATCHES: Record<string, (step: Step) => unknown> = {
     anyTrial(step, (trial) => trial.uncovered.some((sample) => trial.awaitingSecondWord.has(sample))),
   "one keeper that gives up": (step) => anyTrial(step, (t) => !t.givenUp && t.rulings.some(({ givesUp }) => givesUp)),
   "two keepers that give up": (step) => anyTrial(step, (t) => t.rulings.filter(({ givesUp }) => givesUp).length > 1),
-  "a backup that has not worked": ({ books }) => books.backups.has(0n),
-  "a full list of backups": ({ books }) => books.backups.size === 8,
+  "a backup that has not worked": ({ books }) => listedIDs(books).includes(0n),
+  "a full list of backups": ({ books }) => listedIDs(books).length === 8,
   "a forgotten backup": (step) => leadingOrder(step)?.done && leadingOrder(step)?.forgetBackup !== undefined,
 };
 
@@ -310,7 +315,9 @@ export function situations(rules: number): string[] {
   const since5 = underRules5.filter((name) => !/older version|upgrade|^grace in|delayed/.test(name));
   if (rules === 5) return since5;
   const since6 = since5.filter((name) => !/close-out|began again under rules 5/.test(name));
-  if (rules > 5) return rules === 6 ? since6 : [...since6, ...Object.keys(WITH_NOTES)];
+  if (rules === 6) return since6;
+  // Only an order lists a backup, which the invented markets do.
+  if (rules > 6) return [...since6.filter((name) => !/backup/.test(name)), ...Object.keys(WITH_NOTES)];
   return [...Object.keys(IN_AN_ENTRY), ...Object.keys(inASettlement(rules)), NINTH_POST, POST_AFTER_EIGHT];
 }
 
