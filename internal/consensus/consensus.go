@@ -5,8 +5,12 @@ package consensus
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"time"
+
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
 // TickInterval is how often a node's Tick must be called. Timeouts count
@@ -36,6 +40,41 @@ var (
 	ErrTooLarge  = errors.New("a proposal may have at most 8 MiB")
 	ErrEmptyDisk = errors.New("this keeper's disk holds no whole record to vouch for")
 )
+
+// ErrNotFilled means that a log has been given no snapshot yet, not even the first.
+var ErrNotFilled = errors.New("the other keepers have not filled it yet")
+
+// Config is what a replicated log needs to run in a keeper.
+type Config struct {
+	ID uint64
+	// Members are the keepers named outside the data folder. The log decides
+	// who votes; these only serve a keeper whose disk may be old or empty.
+	Members []uint64
+	Keys    Keys
+	// Log is not to be written by anyone else while it runs.
+	Log     *wal.Log
+	Machine Machine
+	// Data is the folder in which Raft keeps what the others have attested.
+	Data disk.FS
+	// ReadAhead, if set, does the part of the Machine's work on an entry that need not wait
+	// for earlier ones. It runs beside Apply and Restore, and on several entries at once.
+	ReadAhead func(Entry) any
+	// CheckProposal, if set, refuses data that the Machine could not bear to read. A message that holds such data is dropped.
+	CheckProposal func(data []byte) error
+	// Send carries a message to another keeper's Deliver, or drops it. It
+	// must not block. It may keep data, but not modify it.
+	Send func(to uint64, data []byte, urgent bool)
+	// ProofsStalled, if set, reports whether too few keepers answer for this one to store a proof. It must not block.
+	ProofsStalled func() bool
+	// LaterVoters, if set, gives those of a roster that the operator has signed and the Machine has yet to reach, or nil. It must not block.
+	LaterVoters func() []uint64
+	// Forkers are known to have signed two histories. OnFork, if set, is told of another, with the proof. It must not block.
+	Forkers []uint64
+	OnFork  func(keeper uint64, proof string)
+	// Clock is the wall clock; time.Now if nil.
+	Clock  func() time.Time
+	Logger *slog.Logger
+}
 
 // Entry is a committed proposal.
 type Entry struct {

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 
+	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/members"
@@ -29,6 +30,9 @@ type Replica interface {
 func (c Config) newReplica(config replica.Config) (Replica, error) {
 	if c.NewReplica != nil {
 		return c.NewReplica(config)
+	}
+	if engine.Holds(config.Log) {
+		return engine.NewRunner(config)
 	}
 	return replica.NewRunner(config)
 }

@@ -70,7 +70,7 @@ func (n *Node) takeBeat(from *link, b *Beat) {
 	from.beat = *b
 	_, mono := n.cfg.Clock()
 	n.pace.Take(from.id, b.Pace, b.Time, mono)
-	if first := n.time.Take(from.id, b.Time); first {
+	if first := n.time.Take(from.id, b.Time, n.isSoleSource(from)); first {
 		n.sendBeat(from) // so that clocks can be read before the first view begins
 	}
 	if !slices.Equal(earlier.Runs, b.Runs) {

@@ -1,18 +1,16 @@
 package recordtime
 
-import "slices"
-
 // Stamps never go back, so one that is far ahead would stay in the record for good. A follower cannot
 // simply compare it with the clocks, since the log is rightly ahead of those once most have run fast
 // and been put right. So it keeps a ceiling: the latest that record time can be. That rises with the time
 // on which the clocks agree and with the ceilings of any two other keepers, and never with the log.
 
 const (
-	// stampToleranceMs is how far two sound keepers' readings of the time can differ.
-	stampToleranceMs = 2 * MaxClockErrorMs
-	// startAllowanceMs is how far past its last stamp a keeper's ceiling starts. While record time
+	// StampToleranceMs is how far two sound keepers' readings of the time can differ.
+	StampToleranceMs = 2 * MaxClockErrorMs
+	// StartAllowanceMs is how far past its last stamp a keeper's ceiling starts. While record time
 	// is ahead of the clocks, one keeper that stayed up can so measure an outage of that length.
-	startAllowanceMs = 30_000
+	StartAllowanceMs = 30_000
 )
 
 // ceiling runs on as record time does while that is ahead of the clocks.
@@ -20,7 +18,7 @@ type ceiling struct{ ms, monoMs int64 }
 
 func (c ceiling) at(monoMs int64) int64 {
 	passed := monoMs - c.monoMs
-	return c.ms + passed - passed/catchUpDivisor
+	return c.ms + passed - passed/CatchUpDivisor
 }
 
 func (c *ceiling) raise(ms, monoMs int64) {
@@ -29,23 +27,19 @@ func (c *ceiling) raise(ms, monoMs int64) {
 	}
 }
 
-// ceilingMs reads the clocks, and returns the ceiling.
-func (t *Time) ceilingMs() int64 {
+// CeilingMs reads the clocks, and returns the ceiling.
+func (t *Time) CeilingMs() int64 {
 	t.Read()
 	_, mono := t.clock()
 	return t.ceiling.at(mono)
 }
 
 // takeCeiling raises the ceiling to another keeper's, as far as a second one's is as high.
-func (t *Time) takeCeiling(from uint64, ms, monoMs int64) {
-	t.peer(from).ceiling = ceiling{ms, monoMs}
-	if ms <= t.ceiling.at(monoMs) {
-		return
-	}
-	sole := slices.Equal(t.record().Voters, []uint64{from})
+func (t *Time) takeCeiling(from uint64, theirs ceiling, sole bool) {
+	t.peer(from).ceiling = theirs
 	for id, p := range t.peers { // the result is a maximum, so the order does not matter
 		if id != from || sole {
-			t.ceiling.raise(min(ms, p.ceiling.at(monoMs)), monoMs)
+			t.ceiling.raise(min(theirs.ms, p.ceiling.at(theirs.monoMs)), theirs.monoMs)
 		}
 	}
 }
@@ -64,22 +58,22 @@ func (t *Time) TakeReading() Reading {
 
 // Predates reports whether a stamp is surely earlier than a reading, even if the clocks have been put back since.
 func (t *Time) Predates(stamp int64, r Reading) bool {
-	return r != Reading{} && stamp < min(r.clocksMs, r.monoMs+t.agreed.offsetMs)-stampToleranceMs
+	return r != Reading{} && stamp < min(r.clocksMs, r.monoMs+t.agreed.offsetMs)-StampToleranceMs
 }
 
 // Believes reports whether record time can have reached a stamp.
 func (t *Time) Believes(stamp int64) bool {
-	limit := t.ceilingMs()
+	limit := t.CeilingMs()
 	if wall, _ := t.clock(); !t.agreed.known {
 		limit = max(limit, wall)
 	}
-	return stamp <= limit+stampToleranceMs
+	return stamp <= limit+StampToleranceMs
 }
 
 // Trust raises the ceiling as if the keeper had started with a stamp on its disk.
 // One that has restarted may have forgotten the fast clocks by which that was made.
 func (t *Time) Trust(stamp int64) {
-	t.logger.Warn("taking stamps that are ahead of the clocks, as the record cannot go on without them", "seconds", (stamp-t.ceilingMs())/1000)
+	t.logger.Warn("taking stamps that are ahead of the clocks, as the record cannot go on without them", "seconds", (stamp-t.CeilingMs())/1000)
 	_, mono := t.clock()
-	t.ceiling.raise(stamp+startAllowanceMs, mono)
+	t.ceiling.raise(stamp+StartAllowanceMs, mono)
 }

@@ -56,7 +56,7 @@ type Time struct {
 // New starts on a log whose last stamp record gives.
 func New(id uint64, clock Clock, record func() Record, logger *slog.Logger) *Time {
 	_, mono := clock()
-	start := ceiling{record().Stamp + startAllowanceMs, mono}
+	start := ceiling{record().Stamp + StartAllowanceMs, mono}
 	return &Time{id: id, clock: clock, record: record, logger: logger, peers: map[uint64]*peer{}, ceiling: start}
 }
 
@@ -76,7 +76,7 @@ type Beat struct {
 
 // Age bounds how long ago the beat was made. It is prompt if that is close enough to tell the time by.
 func (b Beat) Age(monoMs int64) (ms int64, prompt bool) {
-	ms = max(monoMs-b.EchoMs, 0) // GUARD: reading-age
+	ms = max(monoMs-b.EchoMs, 0) // guard: reading-age
 	return ms, b.EchoMs >= 0 && ms <= longestTripMs
 }
 
@@ -90,12 +90,13 @@ func (t *Time) BeatFor(to uint64) Beat {
 }
 
 // Take takes a beat that was made for this run of the keeper. It reports whether it is the first from the sender's run.
-func (t *Time) Take(from uint64, b Beat) (first bool) {
+// A sender that is sole, as the only voter, needs no second keeper to bear it out.
+func (t *Time) Take(from uint64, b Beat, sole bool) (first bool) {
 	_, mono := t.clock()
 	p := t.peer(from)
 	first = !p.heard
 	p.take(b, mono)
-	t.takeCeiling(from, b.CeilingMs, mono)
+	t.takeCeiling(from, ceiling{b.CeilingMs, mono}, sole)
 	t.followCount(from, b, mono)
 	return first
 }
@@ -190,7 +191,7 @@ func (a *agreedTime) agree(offsets []int64, majority int) bool {
 // Read estimates record time, and reports whether a majority of fresh
 // readings stands behind the estimate.
 func (t *Time) Read() (nowMs int64, agreed bool) {
-	wall, mono := t.clock() // GUARD: own-clock
+	wall, mono := t.clock() // guard: own-clock
 	r := t.record()
 	offsets := make([]int64, 0, 9)
 	for _, id := range r.Voters {
@@ -207,7 +208,7 @@ func (t *Time) Read() (nowMs int64, agreed bool) {
 	if !t.agreed.known {
 		return wall, false
 	}
-	clocksMs := mono + t.agreed.offsetMs // GUARD: agreed-time
+	clocksMs := mono + t.agreed.offsetMs // guard: agreed-time
 	t.ceiling.raise(clocksMs, mono)
 	return t.runOn(clocksMs, mono, agreed), agreed
 }
@@ -249,7 +250,7 @@ func (t *Time) learn(voters []uint64, offsets []int64, monoMs int64) {
 		}
 		distance := func(offset int64) int64 { return max(offset-p.recordOffsetMs, p.recordOffsetMs-offset) }
 		own := slices.Index(offsets, p.offsetMs)
-		others := slices.Delete(slices.Clone(offsets), own, own+1) // GUARD: second-clock
+		others := slices.Delete(slices.Clone(offsets), own, own+1) // guard: second-clock
 		if len(others) == 0 {
 			continue
 		}

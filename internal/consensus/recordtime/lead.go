@@ -12,8 +12,8 @@ import "slices"
 const (
 	// longestStandstillMs is how far the clocks may be behind the log, and simply be waited for.
 	longestStandstillMs = 5000
-	// While it is ahead, record time loses one part in catchUpDivisor.
-	catchUpDivisor = 64
+	// CatchUpDivisor says how slowly: while it is ahead, record time loses one part in so many.
+	CatchUpDivisor = 64
 )
 
 // Count is a stamp plus the time that has passed since it was made.
@@ -54,7 +54,7 @@ func (t *Time) followCount(from uint64, b Beat, monoMs int64) {
 	if better := b.Count.Term > own.Term || b.Count.Term == own.Term && own.Term != 0 && from == r.Leader; !better || !prompt {
 		return
 	}
-	if b.Count.Term > r.Term || b.Count.Ms > own.Ms && b.Count.Ms > t.ceilingMs()+MaxClockErrorMs { // GUARD: count-is-possible
+	if b.Count.Term > r.Term || b.Count.Ms > own.Ms && b.Count.Ms > t.CeilingMs()+MaxClockErrorMs { // guard: count-is-possible
 		return
 	}
 	l.Term, l.advised = b.Count.Term, b.Count.Ahead
@@ -66,7 +66,7 @@ func (t *Time) followCount(from uint64, b Beat, monoMs int64) {
 // runOn returns record time, given the time on which the clocks agree.
 func (t *Time) runOn(clocksMs, monoMs int64, agreed bool) int64 {
 	l, countMs := &t.lead, t.countAt(monoMs).Ms
-	behindLog := t.record().Stamp-clocksMs > longestStandstillMs // GUARD: run-on
+	behindLog := t.record().Stamp-clocksMs > longestStandstillMs // guard: run-on
 	behindOthers := l.advised && countMs-clocksMs > MaxClockErrorMs
 	switch {
 	case !l.Ahead && agreed && (behindLog || behindOthers):
@@ -94,7 +94,7 @@ func (t *Time) MayLearnCount() bool {
 // After the first of a term, the others should be sent beats.
 func (t *Time) NextStamp(nowMs int64) (stamp int64, first bool) {
 	l, r := &t.lead, t.record()
-	stamp = max(nowMs, r.Stamp) // GUARD: stamps-rise
+	stamp = max(nowMs, r.Stamp) // guard: stamps-rise
 	if !l.Ahead {
 		_, l.monoMs = t.clock()
 		l.Ms, l.advised = stamp, false

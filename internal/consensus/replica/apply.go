@@ -13,7 +13,7 @@ const batchesAhead = 16
 func (r *Runner) readAhead(ctx context.Context, ahead chan<- Batch) error {
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	return r.batches.serve(ctx, func(batches []Batch) error {
+	return r.batches.Serve(ctx, func(batches []Batch) error {
 		for _, b := range batches {
 			if entry, ok := proposalOf(b.entry); ok && r.cfg.ReadAhead != nil {
 				// If this goroutine has not started when the entry's turn comes, the applying one reads it.

@@ -163,7 +163,7 @@ func TestKeepersThatLeftLongAgoStopNoBareMajority(t *testing.T) {
 		k.rosters = rosters
 	}
 	voters, joining := idsUpTo(5), c.ids[5:]
-	filled := c.roster.order(Members{voters, joining})
+	filled := c.roster.order(Members{Voters: voters, Joining: joining})
 	c.until("the successors to join", func() bool { return must(c.keepers[1].ChangeMembers(filled)) })
 	c.run(5 * time.Second)
 	for _, leaver := range []uint64{1, 2, 3, 4, 6} {
@@ -171,7 +171,7 @@ func TestKeepersThatLeftLongAgoStopNoBareMajority(t *testing.T) {
 		if len(joining) > 0 {
 			voters, joining = append(voters, joining[0]), joining[1:]
 		}
-		wanted := Members{voters, joining}
+		wanted := Members{Voters: voters, Joining: joining}
 		c.until("the change", func() bool {
 			c.steer(wanted)
 			return wanted.ReachedIn(c.keepers[8].Status())

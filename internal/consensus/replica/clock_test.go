@@ -113,7 +113,7 @@ func TestBeatsThatWaitedOutAPauseDoNotTurnTimeBack(t *testing.T) {
 	c.run(20 * time.Second)
 	k.paused = false
 	c.run(time.Millisecond)
-	if now, agreed := k.readClocks(); agreed || now < epochMs+c.nowMs-3 {
+	if now, agreed := k.time.Read(); agreed || now < epochMs+c.nowMs-3 {
 		t.Errorf("the time is off by %d ms, and agreed is %v", now-epochMs-c.nowMs, agreed)
 	}
 }

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
 )
 
 const (
@@ -51,7 +53,7 @@ type election struct {
 	candidateEnd, ownEnd point
 	// The last vote that it gave.
 	votedFor leadership
-	votedAt  reading
+	votedAt  recordtime.Reading
 	// handover is the last leader's request that it stand, and votes are those for its own candidacy.
 	handover signed
 	votes    []signed
@@ -232,7 +234,7 @@ func (n *Node) takeVoteRequest(m *pb.Message) {
 	n.drain()
 	if m.GetType() == pb.MsgVote && n.hard.GetVote() == m.GetFrom() && n.hard.GetTerm() == m.GetTerm() {
 		n.election.idle = 0
-		n.election.votedFor, n.election.votedAt = leadership{m.GetTerm(), m.GetFrom()}, n.takeReading()
+		n.election.votedFor, n.election.votedAt = leadership{m.GetTerm(), m.GetFrom()}, n.time.TakeReading()
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
 )
 
 // A follower takes nothing on its leader's word. The leader shows signed votes for its term, and
@@ -26,7 +28,7 @@ type following struct {
 	// awaited are acknowledgements past matched. Their signatures are not checked yet.
 	awaited []signed
 	// elected is no later than the leader's election, or zero if that is not known.
-	elected reading
+	elected recordtime.Reading
 	conduct conduct
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -28,7 +29,7 @@ func (c *cluster) expectPace(via uint64, during func()) {
 	before, fromMs := c.commit(via).Stamp, c.nowMs
 	during()
 	moved := c.commit(via).Stamp - before
-	if passed := c.nowMs - fromMs; moved > passed+slackMs || moved < passed-passed/catchUpDivisor-slackMs {
+	if passed := c.nowMs - fromMs; moved > passed+slackMs || moved < passed-passed/recordtime.CatchUpDivisor-slackMs {
 		c.Errorf("in %d ms record time moved by %d ms", passed, moved)
 	}
 }
@@ -66,7 +67,7 @@ func TestRecordTimeComesBackToTheClocks(t *testing.T) {
 	testmode.Full(t)
 	const ahead = 12 * time.Second
 	c := leading(t, 3, ahead)
-	for range catchUpDivisor {
+	for range recordtime.CatchUpDivisor {
 		c.expectPace(2, func() { c.run(ahead) })
 	}
 	for _, id := range c.ids {
@@ -191,7 +192,7 @@ func TestOneKeepersCountOfALongOutageIsNotFollowed(t *testing.T) {
 	c := leading(t, 5, time.Hour)
 	before := c.commit(1).Stamp
 	c.outage(5 * time.Minute)
-	if moved := c.commit(1).Stamp - before; moved > startAllowanceMs {
+	if moved := c.commit(1).Stamp - before; moved > recordtime.StartAllowanceMs {
 		t.Errorf("record time moved by %d ms on one keeper's word", moved)
 	}
 	c.run(time.Second)

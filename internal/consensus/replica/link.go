@@ -23,13 +23,11 @@ type link struct {
 	backTick int64
 	// witness is true if this run was known when the node last campaigned.
 	witness  bool
-	clock    peerClock
 	path     path
 	progress peerProgress
 	copies   copies
 	// wantsWhole has the keepers whose copies it asks the leader not to name.
 	wantsWhole keeperSet
-	ceiling    ceiling
 	report     report
 	history    history
 	inquiry    inquiry
@@ -82,6 +80,7 @@ func (n *Node) hear(from *link, m Message) {
 	}
 	if from.incarnation != m.sender {
 		*from = link{id: from.id, reputation: from.reputation, incarnation: m.sender, backTick: n.ticks, path: newPath(n.ticks)}
+		n.time.Forget(from.id)
 		n.forgetProgress(from.id) // guard: forget-restarted-follower
 		n.filling.forget(from.id)
 		if from.id == n.leader {
@@ -153,21 +152,18 @@ func (n *Node) sendProbes() {
 }
 
 func (n *Node) sendBeat(to *link) {
-	wall, mono := n.cfg.Clock()
+	t := n.time.BeatFor(to.id)
 	n.send(to.id, Message{kind: kindBeat, beat: beat{
-		wallMs: wall, recordMs: mono + n.time.offsetMs, sentMs: mono, echoMs: to.clock.echo(mono), installing: n.snapshots.installing > 0,
-		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to), count: n.countAt(mono), probeTick: to.path.probeTick,
-		ceilingMs: n.ceiling.at(mono), report: n.reportTo(to), lacksAttestation: n.lacksAttestation(to),
+		wallMs: t.WallMs, recordMs: t.RecordMs, sentMs: t.SentMs, echoMs: t.EchoMs, installing: n.snapshots.installing > 0,
+		pace: n.pace(), wantsWhole: n.wantsWhole(), receives: n.receives(to), count: t.Count, probeTick: to.path.probeTick,
+		ceilingMs: t.CeilingMs, report: n.reportTo(to), lacksAttestation: n.lacksAttestation(to),
 	}})
 }
 
 func (n *Node) takeBeat(from *link, b beat) {
 	_, mono := n.cfg.Clock()
-	first := !from.clock.heard
-	from.clock.take(b, mono)
+	first := n.time.Take(from.id, b.clocks(), n.isSoleVoter(from.id))
 	from.path.take(b, n.ticks, mono)
-	n.takeCeiling(from, b.ceilingMs, mono)
-	n.followCount(from, b, mono)
 	n.takeReport(from, b.report)
 	n.showAttestations(from, b)
 	from.progress.pace, from.progress.toldMs = b.pace, b.echoMs

@@ -12,9 +12,6 @@ import (
 	"kestrelgrid.example/assay/internal/support/bounded"
 )
 
-// MaxMembers is the most keepers that a record may have.
-const MaxMembers = 64
-
 // offerTicks spaces a leaving leader's offers of the lead.
 const offerTicks = 4 * electionTicks
 
@@ -109,7 +106,7 @@ func (n *Node) applyMembers(b Batch) {
 
 // leadsTowards reports whether steer could make a change on its way to the wanted members.
 func (n *Node) leadsTowards(wanted Members, kind pb.ConfChangeType, id uint64) bool {
-	named := slices.Contains(wanted.all(), id)
+	named := slices.Contains(wanted.All(), id)
 	switch kind {
 	case pb.ConfChangeAddLearnerNode:
 		return named && !n.isVoter(id)
@@ -142,27 +139,10 @@ func memberChange(kind pb.ConfChangeType, id uint64) *pb.ConfChangeV2 {
 	return &pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: &kind, NodeId: &id}}}
 }
 
-// Members says who is to keep the record. Both lists are sorted.
-type Members struct {
-	Voters []uint64
-	// Joining are to be filled, and get no vote. One that has a vote keeps it.
-	Joining []uint64
-}
-
-func (m Members) all() []uint64 {
-	return slices.Sorted(slices.Values(slices.Concat(m.Voters, m.Joining)))
-}
-
-// ReachedIn reports whether a status shows these members.
-func (m Members) ReachedIn(s Status) bool {
-	lacksVote := func(id uint64) bool { return !slices.Contains(s.Members, id) }
-	return slices.Equal(m.all(), Members{s.Members, s.Joining}.all()) && !slices.ContainsFunc(m.Voters, lacksVote)
-}
-
 // ChangeMembers takes one step towards a set of keepers, if this node leads. Each
 // leader repeats it until it reports that the set is reached.
 func (n *Node) ChangeMembers(wanted Members) (reached bool, err error) {
-	if err := errors.Join(checkMembers(wanted.Voters), checkMembers(wanted.all())); err != nil {
+	if err := errors.Join(checkMembers(wanted.Voters), checkMembers(wanted.All())); err != nil {
 		return false, err
 	}
 	if n.self.standing == current && wanted.ReachedIn(n.Status()) {
@@ -197,7 +177,7 @@ func (n *Node) lastChangeIsKnown() bool {
 }
 
 func (n *Node) nextArrival(wanted Members) *pb.ConfChangeV2 {
-	all := wanted.all()
+	all := wanted.All()
 	for _, id := range n.learners() {
 		if !slices.Contains(all, id) {
 			return memberChange(pb.ConfChangeRemoveNode, id)
@@ -224,7 +204,7 @@ func (n *Node) works(id uint64) bool { return n.ready(id) && n.keepsUp(n.link(id
 // nextDeparture removes keepers that do not work first and the leader last, after it
 // has handed over.
 func (n *Node) nextDeparture(wanted Members) *pb.ConfChangeV2 {
-	all := wanted.all()
+	all := wanted.All()
 	var leaving uint64
 	var staying, working []uint64
 	for _, id := range n.voters() {

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/support/bounded"
 )
 
@@ -81,18 +82,12 @@ type beat struct {
 	receives   bool      // both of the receiver's lanes reach the sender
 	wantsWhole keeperSet // those whose copies it has lately lacked
 	pace       pace
-	count      count
+	count      recordtime.Count
 	probeTick  int64 // that of the receiver's latest probe that has come
 	ceilingMs  int64
 	report     report
 	// lacksAttestation is set until the receiver has signed the voters that the sender has.
 	lacksAttestation bool
-}
-
-// age bounds how long ago the beat was made. It is prompt if that is close enough to tell the time by.
-func (b beat) age(monoMs int64) (ms int64, prompt bool) {
-	ms = max(monoMs-b.echoMs, 0) // guard: reading-age
-	return ms, b.echoMs >= 0 && ms <= longestTripMs
 }
 
 func (b beat) appendTo(data []byte) []byte {
@@ -103,7 +98,7 @@ func (b beat) appendTo(data []byte) []byte {
 		}
 	}
 	data = appendWords(data, uint64(b.wallMs), uint64(b.sentMs), uint64(b.echoMs), bits, b.pace.applied, uint64(b.pace.lostMs),
-		uint64(b.wantsWhole), uint64(b.recordMs), uint64(b.count.ms), b.count.term, uint64(b.pace.writeTicks), uint64(b.probeTick),
+		uint64(b.wantsWhole), uint64(b.recordMs), uint64(b.count.Ms), b.count.Term, uint64(b.pace.writeTicks), uint64(b.probeTick),
 		uint64(b.ceilingMs), b.report.follows.term, b.report.follows.leader, b.report.commit.index)
 	data = append(data, b.report.commit.hash[:]...)
 	return b.report.snapshot.appendTo(b.report.head.appendTo(data))
@@ -113,7 +108,7 @@ func (b beat) appendTo(data []byte) []byte {
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.installing, &b.receives, &b.pace.lagging, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless,
-		&b.count.ahead, &b.pace.storesVote, &b.report.complains, &b.report.tellsExtent,
+		&b.count.Ahead, &b.pace.storesVote, &b.report.complains, &b.report.tellsExtent,
 		&b.lacksAttestation, &b.report.weary,
 	}
 }
@@ -123,7 +118,7 @@ func decodeBeat(body []byte) beat {
 		wallMs: int64(word(body, 0)), sentMs: int64(word(body, 1)), echoMs: int64(word(body, 2)),
 		pace:       pace{applied: word(body, 4), lostMs: int64(word(body, 5)), writeTicks: int64(word(body, 10))},
 		wantsWhole: keeperSet(word(body, 6)), recordMs: int64(word(body, 7)),
-		count: count{ms: int64(word(body, 8)), term: word(body, 9)}, probeTick: int64(word(body, 11)), ceilingMs: int64(word(body, 12)),
+		count: recordtime.Count{Ms: int64(word(body, 8)), Term: word(body, 9)}, probeTick: int64(word(body, 11)), ceilingMs: int64(word(body, 12)),
 	}
 	rest := body[beatWords*8:]
 	b.report = report{

@@ -7,17 +7,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
-
-// TickInterval is how often a Node's Tick must be called. Timeouts count
-// ticks, not time, so a keeper that was stalled does not blame the others.
-const TickInterval = 50 * time.Millisecond
 
 const (
 	heartbeatTicks = 2
@@ -42,7 +38,7 @@ type NodeConfig struct {
 	Members []uint64
 	Keys    Keys
 	Log     *wal.Log
-	Clock   Clock
+	Clock   recordtime.Clock
 	// ProofsStalled, if set, reports whether too few keepers answer for this one to store a proof. It must not block.
 	ProofsStalled func() bool
 	// LaterVoters, if set, gives those of a roster that the operator has signed and the Machine has yet to reach, or nil. It must not block.
@@ -111,7 +107,6 @@ type Node struct {
 
 	chain     chain
 	following following
-	ceiling   ceiling
 	// refusingTick is since when the node has refused stamps and taken none, from any leader, or zero.
 	refusingTick int64
 	// unforkedTick is when it last knew of no other history.
@@ -131,8 +126,8 @@ type Node struct {
 	pleas     []plea // oldest first
 	reads     reads
 	snapshots snapshots
-	time      recordTime
-	lead      lead
+	time      *recordtime.Time
+	tripMs    int64 // roundTripMs at the last tick
 }
 
 // NewNode starts a node on a log, which is empty if the keeper is new or has
@@ -199,8 +194,8 @@ func (n *Node) load() error {
 	if n.disk, err = readDiskEnd(log, snapshot); err != nil {
 		return err
 	}
-	_, mono := n.cfg.Clock()
-	n.stamp, n.ceiling = n.disk.Stamp, ceiling{n.disk.Stamp + startAllowanceMs, mono}
+	n.stamp = n.disk.Stamp
+	n.time = recordtime.New(n.cfg.ID, n.cfg.Clock, n.timeRecord, n.cfg.Logger)
 	n.startChain(snapshot)
 	return n.chain.readLog(log, n.disk.Index, func(e *pb.Entry) {
 		if _, isChange := memberChangeOf(e); isChange && e.GetIndex() <= n.hard.GetCommit() {
@@ -227,9 +222,11 @@ func (n *Node) Tick() {
 		if n.writes.tick(n.ticks); n.ticks-n.writes.writtenTick > deadDiskTicks {
 			n.err = fmt.Errorf("the disk has finished no write for %v", deadDiskTicks*TickInterval)
 		}
-		n.followLeadersTime()
-		_, n.time.agreed = n.readClocks()
-		n.time.tripMs = n.roundTripMs()
+		if n.ticks%ticksASecond == 0 {
+			n.time.FollowLeader()
+		}
+		n.time.Tick()
+		n.tripMs = n.roundTripMs()
 		if n.leader != raft.None {
 			n.election.settledTick = n.ticks
 		}
@@ -333,7 +330,7 @@ func (n *Node) Written(writes []Write) {
 	for _, w := range writes {
 		n.input(func() {
 			n.writes.end(w, n.ticks)
-			n.disk.extend(w)
+			w.extend(&n.disk)
 			if w.install != nil {
 				n.snapshots.installing--
 				n.queueBatch(Batch{snapshot: w.install})

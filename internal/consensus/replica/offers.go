@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
 )
 
 // A follower judges its leader by what becomes of its own proposals. None can rightly be stamped before it was made.
@@ -51,7 +53,7 @@ type offered struct {
 	data   []byte
 	// pleaded is set once the other followers have it. If it came from one of them, made says nothing of its stamp.
 	pleaded, isPlea bool
-	made            reading
+	made            recordtime.Reading
 	large           bool
 	tries           int
 	// When it was first tried, tried for the passOverTries-th time, last sent, and last proposed.
@@ -88,7 +90,7 @@ func (n *Node) noteOffer(proposal *pb.Entry, hash digest) (send bool) {
 	o := all.byHash[hash]
 	if o == nil {
 		all.count++
-		o = &offered{number: all.count, data: proposal.GetData()[prefixSize:], made: n.takeReading(), large: isLarge(proposal), firstTick: n.ticks}
+		o = &offered{number: all.count, data: proposal.GetData()[prefixSize:], made: n.time.TakeReading(), large: isLarge(proposal), firstTick: n.ticks}
 		o.isPlea = n.hasPlea(hash)
 		all.byHash[hash] = o
 	}
@@ -124,7 +126,7 @@ func (n *Node) noteLogged(e *pb.Entry, payload digest) {
 	}
 	newest := c.offers.newestLike(o)
 	*newest = max(*newest, o.firstTick)
-	if e.GetTerm() == n.following.term && n.predates(stampOfEntry(e), o.made) { // guard: stamp-lags
+	if e.GetTerm() == n.following.term && n.time.Predates(stampOfEntry(e), o.made) { // guard: stamp-lags
 		c.lag.note("its stamps lag behind the keepers' clocks", n.ticks)
 	} else {
 		c.lag = grievance{}

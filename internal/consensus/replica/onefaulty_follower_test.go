@@ -87,8 +87,8 @@ func TestOneFaultyKeeperCannotSetTheTimeOfOneThatStarts(t *testing.T) {
 		return m.To == 5 && m.From > 2
 	}
 	c.start(5)
-	if c.run(2 * time.Second); c.keepers[5].ceilingMs() > epochMs+c.nowMs+MaxClockErrorMs {
-		t.Errorf("keeper 5 would take stamps that are %d ms ahead", c.keepers[5].ceilingMs()-epochMs-c.nowMs)
+	if c.run(2 * time.Second); c.keepers[5].time.CeilingMs() > epochMs+c.nowMs+MaxClockErrorMs {
+		t.Errorf("keeper 5 would take stamps that are %d ms ahead", c.keepers[5].time.CeilingMs()-epochMs-c.nowMs)
 	}
 }
 

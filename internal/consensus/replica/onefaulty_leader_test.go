@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -97,9 +98,9 @@ func TestOneFaultyLeaderThatStampsAheadIsDeposedAndStaysOut(t *testing.T) {
 func TestOneFaultyLeaderCannotCreepAhead(t *testing.T) {
 	c := naming(t, 5)
 	for range 100 {
-		c.keepers[1].stamp = c.commit(2).Stamp + stampToleranceMs/2
+		c.keepers[1].stamp = c.commit(2).Stamp + recordtime.StampToleranceMs/2
 	}
-	if ahead := c.commit(2).Stamp - epochMs - c.nowMs; ahead > stampToleranceMs {
+	if ahead := c.commit(2).Stamp - epochMs - c.nowMs; ahead > recordtime.StampToleranceMs {
 		t.Errorf("record time is %d ms ahead", ahead)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -72,8 +73,13 @@ func TestOneFaultyLeaderCannotMoveRecordTime(t *testing.T) {
 func TestOneFaultyFollowerCannotMoveRecordTime(t *testing.T) {
 	withControl(t, func(t *testing.T, c *cluster, control bool) {
 		c.commit(1)
-		if !control {
-			c.keepers[5].lead = lead{count: count{ms: epochMs + 1<<35, term: 1000, ahead: true}, monoMs: c.nowMs}
+		c.divert = func(m Message) bool {
+			if control || m.From != 5 || m.kind != kindBeat {
+				return false
+			}
+			m.beat.count = recordtime.Count{Ms: epochMs + 1<<35 + c.nowMs, Term: 1000, Ahead: true}
+			c.flying = append(c.flying, flight{m, c.nowMs})
+			return true
 		}
 		c.run(time.Second)
 		c.stop(5)

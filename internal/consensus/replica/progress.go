@@ -86,7 +86,7 @@ func (n *Node) pace() pace {
 	p := &n.progress
 	return pace{
 		applied: n.applied, lostMs: p.lostMs, lagging: p.lag != "",
-		cutOff: n.reach.cutOff, noProofs: n.reach.noProofs, clockless: !n.time.agreed, fruitless: n.fruitlessFor(fruitlessTicks),
+		cutOff: n.reach.cutOff, noProofs: n.reach.noProofs, clockless: !n.time.Agreed(), fruitless: n.fruitlessFor(fruitlessTicks),
 		storesVote: n.storesVote(n.self), writeTicks: n.writeTicks(),
 	}
 }
@@ -170,8 +170,7 @@ func (n *Node) findLag() string {
 
 // lacksTime reports whether this keeper has caught up and has only its own clock to go by.
 func (n *Node) lacksTime() bool {
-	n.readClocks() // it may learn the time
-	return !n.time.known && n.self.standing == current
+	return !n.time.Known() && n.self.standing == current
 }
 
 // lag says why this keeper lags, if it does. It must not give a host a wrong time even once, so that part does not wait for a tick.

@@ -50,7 +50,7 @@ func newPath(tick int64) path {
 
 func (p *path) take(b beat, tick, monoMs int64) {
 	p.beatTick, p.receivesOurs, p.passedTick = tick, b.receives, max(p.passedTick, b.probeTick)
-	tripMs, prompt := b.age(monoMs)
+	tripMs, prompt := b.clocks().Age(monoMs)
 	if prompt {
 		p.tripMs = tripMs
 		p.promptTick = tick

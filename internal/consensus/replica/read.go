@@ -126,7 +126,7 @@ func (n *Node) canSpareHeartbeat(to *link) bool {
 	confirming := 1
 	for _, l := range n.links {
 		answers := l != n.self && n.isVoter(l.id) && l.standing == current && n.ticks-l.answerTick <= 1
-		if answers && cmp.Or(cmp.Compare(l.clock.tripMs, to.clock.tripMs), cmp.Compare(l.id, to.id)) < 0 {
+		if answers && cmp.Or(cmp.Compare(n.tripTo(l), n.tripTo(to)), cmp.Compare(l.id, to.id)) < 0 {
 			confirming++
 		}
 	}

@@ -55,7 +55,7 @@ func (n *Node) tickTenure() {
 	t := &n.tenure
 	if n.role != raft.StateLeader || n.awaitsSnapshot() {
 		t.fruitfulTick = n.ticks
-	} else if n.time.agreed {
+	} else if n.time.Agreed() {
 		overdueTicks := max(n.lagMs()-maxLagMs, 0) / TickInterval.Milliseconds()
 		t.fruitfulTick = max(t.fruitfulTick, n.ticks-overdueTicks)
 	}

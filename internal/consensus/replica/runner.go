@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +14,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/storage/disk"
-	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/internal/support/halt"
 	"kestrelgrid.example/assay/internal/support/uptime"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -31,35 +30,6 @@ const (
 	attestationsFile = "attestations"
 )
 
-// Config is what a Runner needs.
-type Config struct {
-	ID uint64
-	// Members are the keepers named outside the data folder; see NodeConfig.
-	Members []uint64
-	Keys    Keys
-	// Log is the Runner's to write until Run returns.
-	Log     *wal.Log
-	Machine Machine
-	// Data is the folder in which it keeps what the others have attested.
-	Data disk.FS
-	// ReadAhead, if set, does the part of the Machine's work on an entry that need not wait
-	// for earlier ones. It runs beside Apply and Restore, and on several entries at once.
-	ReadAhead func(Entry) any
-	// CheckProposal, if set, refuses data that the Machine could not bear to read. A message that holds such data is dropped.
-	CheckProposal func(data []byte) error
-	// Send carries a message to another keeper's Deliver, or drops it. It
-	// must not block. It may keep data, but not modify it.
-	Send func(to uint64, data []byte, urgent bool)
-	// These may be nil; see NodeConfig.
-	ProofsStalled func() bool
-	LaterVoters   func() []uint64
-	Forkers       []uint64
-	OnFork        func(keeper uint64, proof string)
-	// Clock is the wall clock; time.Now if nil.
-	Clock  func() time.Time
-	Logger *slog.Logger
-}
-
 // Runner drives a Node in a real process. Disk writes, the Machine and
 // snapshot transfers each have a goroutine, so none delays a heartbeat.
 // All methods are safe for concurrent use. Apply may call those that do not
@@ -70,24 +40,23 @@ type Runner struct {
 
 	mu       sync.Mutex // guards the node and the rounds
 	node     *Node
-	rounds   []*round
+	rounds   consensus.Rounds
 	stopped  bool
 	halt     chan error
 	finished chan struct{}
 
 	// Clients reach the node only through queues and the view, so that
 	// thousands of them never stand between it and a heartbeat.
-	proposals   *queue[*pb.Entry]
+	proposals   *wake.Queue[*pb.Entry]
 	queuedBytes atomic.Int64
-	nextRound   atomic.Pointer[round]
-	reads       *queue[*round]
+	reads       *wake.Queue[struct{}]
 	view        atomic.Pointer[view]
 	commit      atomic.Uint64
 	applied     atomic.Uint64
 
-	writes    *queue[Write]
-	batches   *queue[Batch]
-	transfers *queue[*Transfer]
+	writes    *wake.Queue[Write]
+	batches   *wake.Queue[Batch]
+	transfers *wake.Queue[*Transfer]
 	attested  wake.Nudge
 }
 
@@ -106,8 +75,8 @@ func NewRunner(cfg Config) (*Runner, error) {
 	}
 	r := &Runner{
 		cfg: cfg, clock: uptime.Start(), halt: make(chan error, 1), finished: make(chan struct{}),
-		proposals: newQueue[*pb.Entry](), reads: newQueue[*round](),
-		writes: newQueue[Write](), batches: newQueue[Batch](), transfers: newQueue[*Transfer](), attested: make(wake.Nudge, 1),
+		proposals: wake.NewQueue[*pb.Entry](), reads: wake.NewQueue[struct{}](),
+		writes: wake.NewQueue[Write](), batches: wake.NewQueue[Batch](), transfers: wake.NewQueue[*Transfer](), attested: make(wake.Nudge, 1),
 	}
 	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, ProofsStalled: cfg.ProofsStalled, Logger: cfg.Logger}
 	nodeConfig.Forkers, nodeConfig.OnFork, nodeConfig.LaterVoters = cfg.Forkers, cfg.OnFork, cfg.LaterVoters
@@ -138,15 +107,15 @@ func (r *Runner) Run(parent context.Context) error {
 	group, ctx := errgroup.WithContext(parent)
 	group.Go(func() error { return r.watchTicks(ctx) })
 	group.Go(func() error { return r.tick(ctx) })
-	group.Go(func() error { return r.proposals.serve(ctx, r.forward) })
-	group.Go(func() error { return r.reads.serve(ctx, r.startRounds) })
-	group.Go(func() error { return r.writes.serve(ctx, r.persist) })
+	group.Go(func() error { return r.proposals.Serve(ctx, r.forward) })
+	group.Go(func() error { return r.reads.Serve(ctx, r.startRounds) })
+	group.Go(func() error { return r.writes.Serve(ctx, r.persist) })
 	group.Go(func() error { return r.storeAttestations(ctx) })
 	ahead := make(chan Batch, batchesAhead)
 	group.Go(func() error { return r.readAhead(ctx, ahead) })
 	group.Go(func() error { return r.apply(ctx, ahead) })
 	group.Go(func() error {
-		return r.transfers.serve(ctx, func(transfers []*Transfer) error {
+		return r.transfers.Serve(ctx, func(transfers []*Transfer) error {
 			for _, t := range transfers {
 				err := t.Run(ctx, r.cfg.Machine)
 				r.with(func(n *Node) { n.Transferred(t, err) })
@@ -246,15 +215,15 @@ func (r *Runner) flush() error {
 	if s := &r.view.Load().status; s.Leader != r.node.leader || s.Recovering != (r.node.self.standing < current) {
 		r.publish()
 	}
-	r.writes.push(out.Writes...)
-	r.batches.push(out.Batches...)
+	r.writes.Push(out.Writes...)
+	r.batches.Push(out.Batches...)
 	if out.Transfer != nil {
-		r.transfers.push(out.Transfer)
+		r.transfers.Push(out.Transfer)
 	}
 	if out.Attested {
 		r.attested.Send()
 	}
-	r.finishRounds(out)
+	r.rounds.Finish(out.ReadsDone, out.ReadsFailed)
 	for _, m := range out.Messages {
 		data, err := m.Encode()
 		if err != nil {
@@ -312,7 +281,7 @@ func (r *Runner) Propose(data []byte) error {
 		r.queuedBytes.Add(-size)
 		return ErrOverloaded
 	}
-	r.proposals.push(proposal)
+	r.proposals.Push(proposal)
 	return nil
 }
 
@@ -327,6 +296,18 @@ func (r *Runner) forward(proposals []*pb.Entry) error {
 		r.queuedBytes.Add(-int64(size))
 		proposals = proposals[count:]
 	}
+	return nil
+}
+
+// Barrier is a quorum read: it returns once all that was committed before
+// the call is applied here. It fails at once on a keeper that is catching up
+// or knows no leader, and within about two seconds without a quorum.
+func (r *Runner) Barrier(ctx context.Context) error {
+	return r.rounds.Wait(ctx, r.finished, func() { r.reads.Push(struct{}{}) })
+}
+
+func (r *Runner) startRounds([]struct{}) error {
+	r.with(func(n *Node) { r.rounds.Start(n.Read) })
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 // journal is a Machine that lists what it is given.
@@ -174,7 +175,7 @@ func (f *farm) start(id uint64) {
 		to     uint64
 		urgent bool
 	}
-	lanes := map[lane]*queue[parcel]{}
+	lanes := map[lane]*wake.Queue[parcel]{}
 	var carriers sync.WaitGroup
 	p := &process{journal: &journal{roster: &f.roster, readsAhead: true}, cancel: cancel, exit: make(chan error, 1)}
 	log := must(wal.Open(f.disks[id], wal.Options{}))
@@ -186,11 +187,11 @@ func (f *farm) start(id uint64) {
 		Send: func(to uint64, data []byte, urgent bool) {
 			q := lanes[lane{to, urgent}]
 			if q == nil {
-				q = newQueue[parcel]()
+				q = wake.NewQueue[parcel]()
 				lanes[lane{to, urgent}] = q
-				carriers.Go(func() { _ = q.serve(ctx, f.carrier(id, to)) })
+				carriers.Go(func() { _ = q.Serve(ctx, f.carrier(id, to)) })
 			}
-			q.push(parcel{data, time.Now().Add(f.delay)})
+			q.Push(parcel{data, time.Now().Add(f.delay)})
 		},
 	}))
 	f.mu.Lock()

@@ -119,5 +119,5 @@ func checkSnapshot(m *pb.Message) error {
 		return errors.New("the snapshot is in the middle of a change of several keepers")
 	}
 	members := Members{Voters: slices.Sorted(slices.Values(conf.GetVoters())), Joining: conf.GetLearners()}
-	return cmp.Or(checkMembers(members.Voters), checkMembers(members.all()))
+	return cmp.Or(checkMembers(members.Voters), checkMembers(members.All()))
 }

@@ -11,14 +11,6 @@ import (
 	"kestrelgrid.example/assay/internal/support/canon"
 )
 
-// Keys signs for one keeper, and checks what the others have signed. Its methods must not block.
-type Keys interface {
-	// Sign returns a signature of 64 bytes that holds in this network only.
-	Sign(statement []byte) []byte
-	// Verify is false for a keeper whose key is not known.
-	Verify(keeper uint64, statement, signature []byte) bool
-}
-
 type digest = [sha256.Size]byte
 
 // topic is what a signature says of a term and its leader.

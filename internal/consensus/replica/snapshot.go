@@ -130,7 +130,7 @@ func (n *Node) checkOldSnapshot(sender uint64, hash digest) error {
 	}
 	absent := slices.DeleteFunc(union(n.voters(), n.cfg.Members), func(id uint64) bool {
 		l := n.link(id)
-		return l == n.self || id == sender || n.live(l) && l.clock.heard
+		return l == n.self || id == sender || n.live(l) && n.time.Heard(id)
 	})
 	if len(absent) > 0 && !bytes.Equal(hash[:], n.snapshots.vouchedFor) {
 		return fmt.Errorf("%w; start keepers %v, or if they are lost, vouch with --snapshot %x", errNoCosigner, absent, hash)

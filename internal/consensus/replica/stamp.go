@@ -120,7 +120,7 @@ func (n *Node) noteCommitted(monoMs int64) {
 		s.backlog.committedBytes += s.bytes
 		in.uncommitted, in.committed = in.uncommitted[1:], append(in.committed, s)
 	}
-	for len(in.committed) > 0 && monoMs-in.committed[0].monoMs > windowMs+n.time.tripMs {
+	for len(in.committed) > 0 && monoMs-in.committed[0].monoMs > windowMs+n.tripMs {
 		s := in.committed[0]
 		s.backlog.committedBytes -= s.bytes
 		in.committed = in.committed[1:]
@@ -134,7 +134,7 @@ func (n *Node) lagMs() int64 {
 	if len(n.intake.uncommitted) == 0 {
 		return 0
 	}
-	return mono - n.intake.uncommitted[0].monoMs - n.time.tripMs
+	return mono - n.intake.uncommitted[0].monoMs - n.tripMs
 }
 
 // nextBacklog returns one whose first proposals may be stamped now, or nil.
@@ -153,11 +153,14 @@ func (n *Node) stampHeld() {
 	_, mono := n.cfg.Clock()
 	n.noteCommitted(mono)
 	for in.nextBacklog() != nil {
-		now, agreed := n.readClocks()
-		if !agreed || n.awaitsCount() {
+		now, agreed := n.time.Read()
+		if !agreed || n.ticks-n.election.ledSince <= liveTicks && n.time.MayLearnCount() {
 			return
 		}
-		stamp := n.nextStamp(now)
+		stamp, first := n.time.NextStamp(now) // guard: raft-stamp
+		if first {
+			n.sendBeats()
+		}
 		b := in.nextBacklog()
 		next := b.held[0]
 		b.held[0] = held{}

@@ -43,7 +43,7 @@ func (n *Node) waiting(s Status) string {
 	switch {
 	case s.Lagging:
 		return n.lag()
-	case n.leader == n.cfg.ID && !n.time.agreed:
+	case n.leader == n.cfg.ID && !n.time.Agreed():
 		return "the leader lacks a majority of fresh clock readings that agree"
 	case n.lagMs() > stalledMs:
 		return "the leader's entries are not reaching a majority of disks"

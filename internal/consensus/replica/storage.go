@@ -44,14 +44,6 @@ func newSnapshot(index, term uint64, members *pb.ConfState, data []byte) *pb.Sna
 	return &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: members}}
 }
 
-// DiskEnd is how far a keeper's disk reaches. It is zero for an empty one.
-type DiskEnd struct {
-	// Index and Term are those of the last entry.
-	Index, Term uint64
-	// Stamp is no earlier than any on the disk.
-	Stamp int64
-}
-
 func readDiskEnd(log *wal.Log, snapshot *pb.Snapshot) (end DiskEnd, err error) {
 	if end.Index, err = log.LastIndex(); err != nil || end.Index == 0 {
 		return end, err
@@ -63,8 +55,8 @@ func readDiskEnd(log *wal.Log, snapshot *pb.Snapshot) (end DiskEnd, err error) {
 	return end, err
 }
 
-// extend takes in a write that is durable.
-func (end *DiskEnd) extend(w Write) {
+// extend moves a disk's end by a write that is durable.
+func (w Write) extend(end *DiskEnd) {
 	if w.install != nil {
 		meta := w.install.GetMetadata()
 		*end = DiskEnd{Index: meta.GetIndex(), Term: meta.GetTerm(), Stamp: bodyOf(w.install).stamp}

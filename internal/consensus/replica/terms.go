@@ -86,7 +86,7 @@ func (n *Node) grantTerm(from *link, m *pb.Message) bool {
 	concernsElection := m.GetType() == pb.MsgVote || n.role != raft.StateFollower && (m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgPreVoteResp)
 	switch {
 	// There has been under one election a millisecond since 1970. That bound is the same for all keepers, and keeps terms from overflowing.
-	case m.GetTerm() > uint64(n.ceilingMs()): // guard: term-is-possible
+	case m.GetTerm() > uint64(n.time.CeilingMs()): // guard: term-is-possible
 		return false
 	case n.role == raft.StateLeader && m.GetType() == pb.MsgAppResp: // that is how Raft says that it cannot follow
 		if !theirs.unseatings.has(n.ticks, unseatBurst, unseatTicks) { // guard: ration-unseating

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -42,6 +43,8 @@ type Options struct {
 	Measured bool
 	// From is the last checkpoint of a cluster with the same hosts, if this one is founded from its backup.
 	From *pb.Checkpoint
+	// SignedVotes has the keepers run package engine in place of Raft. ASSAY_RECORD=votes sets it for every cluster.
+	SignedVotes bool
 	// Configure may change a keeper's settings each time it starts.
 	Configure func(id uint64, config *keeper.Config)
 	// Opened sees each keeper before it runs.
@@ -80,6 +83,7 @@ type member struct {
 // New starts a cluster, and returns once it is in the work phase of epoch 1.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	options.SignedVotes = options.SignedVotes || os.Getenv("ASSAY_RECORD") == "votes"
 	c := &Cluster{t: t, options: options, members: map[uint64]*member{}}
 	c.wallMs.Store(time.Now().UnixMilli())
 	plan := setup.Plan{Name: "test", Genesis: c.genesis}
@@ -97,10 +101,14 @@ func New(t testing.TB, options Options) *Cluster {
 		h.Network = c.Operator.Network
 	}
 	ids := setup.IDs(c.Network.GetKeepers())
+	bootstrap := replica.Bootstrap
+	if options.SignedVotes {
+		bootstrap = engine.Bootstrap
+	}
 	for _, id := range ids {
 		data, err := setup.OpenData(c.Disk(id), c.Network, id)
 		c.must(err)
-		c.must(replica.Bootstrap(data.Log, ids))
+		c.must(bootstrap(data.Log, ids))
 		c.must(data.Log.Close())
 		c.Start(id)
 	}
@@ -178,6 +186,9 @@ func (c *Cluster) Config(id uint64) keeper.Config {
 		Network: cmp.Or(c.members[id].network, c.Network), Genesis: c.Genesis, Keys: c.Layout.Keys(id), Data: c.Disk(id), KeepOpenings: keeper.DefaultKeepOpenings,
 		Clock:  func() time.Time { return time.UnixMilli(c.wallMs.Load()) },
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
+	}
+	if c.options.SignedVotes { // an empty disk does not say which engine is to fill it
+		config.NewReplica = func(settings replica.Config) (keeper.Replica, error) { return engine.NewRunner(settings) }
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(id, &config)

@@ -27,9 +27,9 @@ var faultyBuild = []bt.Mutation{
 	bt.Before("post-opening", `if inject.Is("false acknowledger") { return new(pb.PostOpeningResponse), nil }`),
 	bt.Before("list-accounts", `if inject.Is("false acknowledger") && $2.GetWithEarnings() { return inject.InventedEarnings(), nil }`),
 	bt.Before("record-time", `if inject.Is("false clock") { return $recv.monoMs() + $recv.view.Load().offsetMs - 4000 }`),
-	bt.Rewrite("stamps-rise", "max($now, $last)", `func() int64 {
+	bt.Rewrite("raft-stamp", "$time.NextStamp($now)", `func() (int64, bool) {
 		if inject.Is("false clock") && $recv.hard.GetCommit() > 20 {
-			return $0 + 3_600_000
+			return $time.NextStamp(max($now, $recv.stamp) + 3_600_000)
 		}
 		return $0
 	}()`),
