@@ -76,6 +76,9 @@ func (n *Node) askToRejoin() {
 	if !c.hasRejoined && n.hearsQuorum() {
 		_ = n.submit(c.rejoin) // a pool that is full gets it at a later tick
 	}
+	if slices.Equal(c.allowed, n.roster()) {
+		c.allowed = nil
+	}
 	if !n.isChangeDue() {
 		c.dueSince = n.moment()
 	}

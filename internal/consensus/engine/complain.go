@@ -27,6 +27,8 @@ const (
 	deposedTicks  = 10 * 60 * second
 )
 
+const omits = "it leaves a proposal out"
+
 // moment is a time by two clocks: all ticks, and those in which the node was not busy.
 type moment struct{ tick, calm int64 }
 
@@ -142,11 +144,18 @@ func (n *Node) findGrievance() string {
 	case n.isOverdue(n.patience.unsettled, commitTicks): // guard: complain-of-stall
 		return "it commits nothing"
 	case n.isCensored(): // guard: complain-of-omission
-		return "it leaves a proposal out"
+		return omits
 	case n.isOverdue(n.closings.dueSince, changeTicks): // guard: complain-of-no-change
 		return "it does not change the keepers"
 	}
 	return ""
+}
+
+// isToBlame reports whether the leader does what no bad link, disk or clock explains.
+func (n *Node) isToBlame(leader *link) bool {
+	v := &n.view
+	isPlain := v.grievance == omits && n.state.IsSettled() && n.time.Agreed() || v.grievance != "" && v.grievance == v.refusal
+	return isPlain && leader != n.self && n.isFitToLead(leader)
 }
 
 func (n *Node) mayLead(l *link) bool { return n.heardWithin(l, recentTicks) && l.standing > Empty }

@@ -32,7 +32,7 @@ func (n *Node) takeOffer(from *link, m *Offer) {
 	if vote.Kind != voting.Offer || vote.View != n.state.View || slices.ContainsFunc(v.waiting, isRepeat) || slices.ContainsFunc(v.taken, isRepeat) {
 		return
 	}
-	o := &offer{Offer: *m, stretch: newStretch(m.Parent, m.Links), came: n.time.TakeReading()}
+	o := &offer{Offer: *m, stretch: newStretch(m.Parent, m.Links), came: n.time.LastReading()}
 	if len(m.Links) == 0 || vote.After != m.Parent.Index || vote.Block != o.end() { // guard: offer-names-links
 		return
 	}

@@ -6,28 +6,26 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/pace"
+	"kestrelgrid.example/assay/internal/consensus/voting"
 )
 
 // stalledTicks is the wait for a commit past which the record counts as stalled.
 const stalledTicks = 5 * second
 
-// Leader returns the keeper whose view has begun and who is heard, or zero. A keeper that is no member knows none.
+// Leader returns the keeper whose view has begun, or zero while this one hears no quorum or is no member.
+// It need not hear the leader itself: the others pass its batches on, and a read asks no leader.
 func (n *Node) Leader() uint64 {
-	if !n.state.Begun || !n.isMember(n.cfg.ID) {
+	if !n.state.Begun || !n.isMember(n.cfg.ID) || !n.hearsQuorum() || n.viewLeader() == n.cfg.ID && n.view.ledFrom == 0 {
 		return 0
 	}
-	leader := n.link(n.viewLeader())
-	if !n.isLive(leader) || n.resigned(leader) || !n.hearsQuorum() || leader == n.self && n.view.ledFrom == 0 {
-		return 0
-	}
-	return leader.id
+	return n.viewLeader()
 }
 
 // Standing returns how far this keeper's disk is trusted.
 func (n *Node) Standing() Standing { return n.self.standing }
 
-// View returns the numbers of the generation and of the view in which the keeper is.
-func (n *Node) View() (generation, view uint64) { return n.state.Generation.Number, n.state.View }
+// State returns what the keeper remembers of its votes. Its lists must not be modified.
+func (n *Node) State() voting.State { return n.state }
 
 func (n *Node) isRecovering() bool {
 	return n.self.standing < Current || n.applying.applied < n.closings.caughtUpAt

@@ -50,7 +50,7 @@ func (n *Node) leads() bool {
 
 // enterView follows every change of the state's view or generation.
 func (n *Node) enterView() {
-	n.view = view{enteredTick: n.ticks, entered: n.time.TakeReading()}
+	n.view = view{enteredTick: n.ticks, entered: n.time.LastReading()}
 	n.self.complaint, n.fetching.base = nil, nil
 	n.ballots.tally.Prune(&n.state)
 	n.pool.changed, n.beatsDue = true, true
@@ -92,14 +92,14 @@ func (n *Node) takeWarrant(votes []voting.Vote) {
 func (n *Node) leaveIfWarranted(complaints []voting.Checked) {
 	warrant, ok := n.state.Generation.Warrant(complaints)
 	leader, reason := n.link(n.viewLeader()), n.view.grievance
-	resigned, begun := n.resigned(leader), n.state.Begun
+	resigned, blamed := n.resigned(leader), n.isToBlame(leader)
 	if !ok || !n.state.Leave(warrant) {
 		return
 	}
 	if !resigned {
 		n.patience.fail(n.ticks)
 	}
-	if !resigned && begun && leader != n.self && n.heardWithin(leader, recentTicks) {
+	if blamed {
 		leader.deposedUntil = n.ticks + deposedTicks
 	}
 	n.cfg.Logger.Info("changing the leader", "from", leader.id, "to", n.viewLeader(), "view", n.state.View, "complaint", reason)

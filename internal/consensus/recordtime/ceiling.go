@@ -56,6 +56,15 @@ func (t *Time) TakeReading() Reading {
 	return Reading{mono + t.agreed.offsetMs, mono}
 }
 
+// LastReading is TakeReading that falls back on the time last agreed, so that a keeper which withholds its clock cannot blind this one.
+func (t *Time) LastReading() Reading {
+	if !t.Known() {
+		return Reading{}
+	}
+	_, mono := t.clock()
+	return Reading{mono + t.agreed.offsetMs, mono}
+}
+
 // Predates reports whether a stamp is surely earlier than a reading, even if the clocks have been put back since.
 func (t *Time) Predates(stamp int64, r Reading) bool {
 	return r != Reading{} && stamp < min(r.clocksMs, r.monoMs+t.agreed.offsetMs)-StampToleranceMs

@@ -33,7 +33,8 @@ func (w *world) flipFault(wrongClock uint64) func() {
 }
 
 // flipInMessage returns a message as it leaves its sender. It is not readable if its receiver would drop it as malformed.
-func (w *world) flipInMessage(from, to uint64, data []byte) (sent []byte, readable bool) {
+func (p *process) flipInMessage(to uint64, data []byte) (sent []byte, readable bool) {
+	w, from := p.w, p.id
 	if f := w.net.flips; from != f.keeper || w.now >= f.until || !w.chance(f.chance) {
 		return data, true
 	}
@@ -41,7 +42,7 @@ func (w *world) flipInMessage(from, to uint64, data []byte) (sent []byte, readab
 	data = bytes.Clone(data)
 	near := w.rand.IntN(min(len(data), fieldBytes))
 	data[pick(w, near, len(data)-1-near, w.rand.IntN(len(data)))] ^= 1 << w.rand.IntN(8)
-	if _, err := replica.DecodeMessage(from, to, data); err != nil {
+	if _, err := p.node.decode(from, to, data); err != nil {
 		return nil, false
 	}
 	w.counts["flipped message taken"]++

@@ -63,7 +63,7 @@ func (w *world) newKeeper(id uint64) (*keeper, error) {
 	if err := k.openLog(); err != nil {
 		return nil, err
 	}
-	return k, replica.Bootstrap(k.log, w.founders)
+	return k, w.bootstrap(k.log)
 }
 
 func (k *keeper) openLog() error {
@@ -125,7 +125,7 @@ func (p *process) open() error {
 		Clock: func() (int64, int64) { return w.trueMs() + w.fastMs + p.skewMs, (w.now - p.started).Milliseconds() },
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.rand.Uint64())
-	p.node, err = replica.NewNode(config)
+	p.node, err = w.newNode(config)
 	return err
 }
 

@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"time"
-
-	"kestrelgrid.example/assay/internal/consensus/replica"
-)
+import "time"
 
 // network carries messages between keepers.
 type network struct {
@@ -29,17 +25,12 @@ type slowness struct{ delay, until time.Duration }
 
 type links[T any] [maxKeepers + 1][maxKeepers + 1]T
 
-func (w *world) send(m replica.Message) {
-	data, err := m.Encode()
-	if err != nil {
-		w.fail("halt", "keeper %d cannot encode a message: %v", m.From, err)
+func (p *process) send(m message) {
+	w := p.w
+	data, readable := p.flipInMessage(m.to, m.data)
+	if readable {
+		w.carry(p.id, m.to, m.urgent, &w.net.bulkDue, func() { w.deliver(p.id, m.to, data) })
 	}
-	from, to := m.From, m.To
-	data, readable := w.flipInMessage(from, to, data)
-	if !readable {
-		return
-	}
-	w.carry(from, to, m.Urgent(), &w.net.bulkDue, func() { w.deliver(from, to, data) })
 }
 
 // carry calls deliver when a message arrives, if it does. Bulk messages keep the order of their connection.
@@ -70,10 +61,10 @@ func (w *world) deliver(from, to uint64, data []byte) {
 	if p == nil {
 		return
 	}
-	m, err := replica.DecodeMessage(from, to, data)
+	step, err := p.node.decode(from, to, data)
 	if err != nil {
 		w.fail("halt", "keeper %d cannot decode keeper %d's message: %v", to, from, err)
 		return
 	}
-	p.do(func() { p.node.Step(m) })
+	p.do(step)
 }

@@ -19,7 +19,7 @@ import (
 // the keeper's server do with goroutines.
 type process struct {
 	*keeper
-	node    *replica.Node
+	node    node
 	core    *core.Core
 	archive *archive.Archive
 	proofs  *proofs.Store
@@ -35,8 +35,7 @@ type process struct {
 	held   []func() // what became due during the pause
 
 	// Each worker is busy while its queue is not empty or its flag is set.
-	writes                                                 []replica.Write
-	batches                                                []replica.Batch
+	batches                                                []func() error
 	writing, waking, archiving, storing, stirred, checking bool
 	reads                                                  []pendingRead
 
@@ -77,7 +76,7 @@ func (p *process) resume() {
 }
 
 func (p *process) dispatch() {
-	out, err := p.node.Output()
+	out, err := p.node.work(p)
 	if err != nil {
 		p.halt(err)
 		return
@@ -86,26 +85,22 @@ func (p *process) dispatch() {
 		p.w.onElection = nil
 		strike(p.keeper)
 	}
-	for _, m := range out.Messages {
-		p.w.send(m)
+	for _, m := range out.messages {
+		p.send(m)
 	}
-	if out.Attested {
-		p.attestations = p.node.Attestations()
-	}
-	p.writes = append(p.writes, out.Writes...)
-	if len(p.writes) > 0 && !p.writing {
+	if out.unwritten && !p.writing {
 		p.writing = true
 		p.later(syncsAWrite*p.slowSync+p.w.takes(p.syncMax, p.hungUntil.log), p.persist)
 	}
-	if len(out.Batches) > 0 && len(p.batches) == 0 {
+	if len(out.tasks) > 0 && len(p.batches) == 0 {
 		p.later(p.w.takes(time.Millisecond, p.hungUntil.apply), p.apply)
 	}
-	p.batches = append(p.batches, out.Batches...)
-	if t := out.Transfer; t != nil {
-		p.later(p.w.span(), func() { p.node.Transferred(t, t.Run(context.Background(), p)) })
+	p.batches = append(p.batches, out.tasks...)
+	if out.transfer != nil {
+		p.later(p.w.span(), out.transfer)
 	}
-	for ; len(p.reads) > 0 && p.reads[0].number <= max(out.ReadsDone, out.ReadsFailed); p.reads = p.reads[1:] {
-		if p.reads[0].number <= out.ReadsDone {
+	for ; len(p.reads) > 0 && p.reads[0].number <= max(out.readsDone, out.readsFailed); p.reads = p.reads[1:] {
+		if p.reads[0].number <= out.readsDone {
 			p.reads[0].done()
 		}
 	}
@@ -119,13 +114,10 @@ func (p *process) tick() {
 }
 
 func (p *process) persist() {
-	writes := p.writes
-	p.writes, p.writing = nil, false
-	if err := replica.Persist(p.log, writes); err != nil {
+	p.writing = false
+	if err := p.node.persist(p.log); err != nil {
 		p.halt(err)
-		return
 	}
-	p.node.Written(writes)
 }
 
 func (p *process) apply() {
@@ -137,12 +129,11 @@ func (p *process) apply() {
 	}
 	batches := p.batches
 	p.batches = nil
-	for _, b := range batches {
-		if err := b.Run(p); err != nil {
+	for _, apply := range batches {
+		if err := apply(); err != nil {
 			p.halt(err)
 			return
 		}
-		p.node.Applied(b)
 	}
 	if p.core.Unarchived() > 0 && !p.archiving {
 		p.archiving = true
@@ -290,7 +281,7 @@ func (p *process) Prepare(ctx context.Context, from uint64, snapshot []byte) err
 // Entries and Compact make a process the core's Log.
 
 func (p *process) Entries(from, to uint64) iter.Seq2[replica.Entry, error] {
-	return replica.Entries(p.log, from, to)
+	return p.node.entries(p.log, from, to)
 }
 
 func (p *process) Compact(index uint64, snapshot []byte) error {
