@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -27,7 +28,7 @@ func (f *oneFaulty) loggedBytes(round uint32) (size int) {
 	f.propose(last)
 	f.Until("the last proposal is logged", func() (logged bool) {
 		stored, _ := f.runners.Load(f.Leader().GetKeeper())
-		runner := stored.(*replica.Runner)
+		runner := stored.(keeper.Replica)
 		size = 0
 		for entry, err := range runner.Entries(0, runner.Status().Applied) {
 			size += len(get(entry, err).Data)

@@ -8,6 +8,10 @@ import (
 
 const (
 	beatTicks = 2
+	// A beat is late if its round trip, or the gap before it, is over hitchMs.
+	hitchMs = 300
+	// A beat that is up to overtakenMs older than the last is dropped. With no bound, one false clock reading would shut out all later beats.
+	overtakenMs = 10_000
 	// maxBeatVotes is one for each kind of statement.
 	maxBeatVotes = int(voting.Complaint)
 )
@@ -63,12 +67,15 @@ func (n *Node) takeBeat(from *link, b *Beat) {
 	if b.For != n.self.run { // guard: beat-is-for-this-run
 		return
 	}
-	if n.time.Heard(from.id) && b.Time.SentMs < from.beat.Time.SentMs {
+	if older := from.beat.Time.SentMs - b.Time.SentMs; 0 < older && older < overtakenMs {
 		return
 	}
 	earlier := from.beat
 	from.beat = *b
 	_, mono := n.cfg.Clock()
+	if age, _ := b.Time.Age(mono); b.Time.Clockless || max(age, b.Time.SentMs-earlier.Time.SentMs) > hitchMs {
+		from.hitchTick = n.ticks
+	}
 	n.pace.Take(from.id, b.Pace, b.Time, mono)
 	if first := n.time.Take(from.id, b.Time, n.isSoleSource(from)); first {
 		n.sendBeat(from) // so that clocks can be read before the first view begins

@@ -154,9 +154,11 @@ func (n *Node) nextClosing() []Item {
 	if !changes && n.pool.rejoins == 0 || !n.self.closed.take(n.ticks, closingBurstTicks-closingTicks, closingTicks) {
 		return nil
 	}
-	leader := n.cfg.ID
-	if !slices.Contains(roster, leader) {
-		leader = roster[max(slices.IndexFunc(roster, func(id uint64) bool { return n.isFitToLead(n.link(id)) }), 0)]
+	leader := roster[0]
+	for _, id := range roster {
+		if leader != n.cfg.ID && (id == n.cfg.ID || n.isFitToLead(n.link(id))) {
+			leader = id // this keeper if it stays, or else the newest that is fit
+		}
 	}
 	return append(n.unlogged(Rejoin), NewItem(Closing, EncodeClosing(roster, leader)))
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/voting"
 )
 
@@ -24,10 +25,9 @@ const (
 	maxSilentDoublings = 2
 	// After fussyFailures, a keeper that seems unfit gets its turn too, so that a faulty one cannot be the only choice.
 	fussyFailures = 3
-	deposedTicks  = 10 * 60 * second
+	// A leader that is plainly at fault, after steadyTicks of prompt beats, counts as deposed for deposedTicks.
+	steadyTicks, deposedTicks = 3 * second, 10 * 60 * second
 )
-
-const omits = "it leaves a proposal out"
 
 // moment is a time by two clocks: all ticks, and those in which the node was not busy.
 type moment struct{ tick, calm int64 }
@@ -143,8 +143,8 @@ func (n *Node) findGrievance() string {
 		return v.refusal
 	case n.isOverdue(n.patience.unsettled, commitTicks): // guard: complain-of-stall
 		return "it commits nothing"
-	case n.isCensored(): // guard: complain-of-omission
-		return omits
+	case n.isCensored(consensus.MaxProposal): // guard: complain-of-omission
+		return "it leaves a proposal out"
 	case n.isOverdue(n.closings.dueSince, changeTicks): // guard: complain-of-no-change
 		return "it does not change the keepers"
 	}
@@ -154,15 +154,15 @@ func (n *Node) findGrievance() string {
 // isToBlame reports whether the leader does what no bad link, disk or clock explains.
 func (n *Node) isToBlame(leader *link) bool {
 	v := &n.view
-	isPlain := v.grievance == omits && n.state.IsSettled() && n.time.Agreed() || v.grievance != "" && v.grievance == v.refusal
-	return isPlain && leader != n.self && n.isFitToLead(leader)
+	isPlain := n.isCensored(maxUrgentItemBytes) && n.state.IsSettled() || v.grievance != "" && v.grievance == v.refusal
+	return isPlain && leader != n.self && n.isFitToLead(leader) && n.ticks-leader.hitchTick > steadyTicks
 }
 
 func (n *Node) mayLead(l *link) bool { return n.heardWithin(l, recentTicks) && l.standing > Empty }
 
 func (n *Node) isFitToLead(l *link) bool {
 	clockless := l.beat.Time.Clockless || l == n.self && !n.time.Agreed()
-	return n.mayLead(l) && !clockless && !l.signedTwoHistories && n.ticks >= l.deposedUntil && n.pace.KeepsUp(l.id)
+	return n.mayLead(l) && !clockless && !l.signedTwoHistories && n.pace.KeepsUp(l.id)
 }
 
 func (n *Node) hasHeir() bool {
@@ -172,9 +172,10 @@ func (n *Node) hasHeir() bool {
 // nextView returns the first later view whose leader is fit, or else is at least heard.
 func (n *Node) nextView() uint64 {
 	g, now := n.state.Generation, n.state.View
-	tests := []func(*link) bool{n.isFitToLead, n.mayLead}
+	isBlameless := func(l *link) bool { return n.isFitToLead(l) && n.ticks >= l.deposedUntil }
+	tests := []func(*link) bool{isBlameless, n.isFitToLead, n.mayLead}
 	if n.patience.doublings >= fussyFailures {
-		tests = tests[1:]
+		tests = tests[2:]
 	}
 	for _, passes := range tests {
 		for view := now + 1; view < now+uint64(len(g.Roster)); view++ {

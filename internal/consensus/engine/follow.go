@@ -11,16 +11,17 @@ import (
 const (
 	// maxOffers bounds both those that wait and those that are remembered.
 	maxOffers = 2 * windowBlocks
-	// lateMs is how long an offer may take to come, beyond the error of clocks. A leader could otherwise hold time still.
-	lateMs = 2000
+	// A stamp must not be from before the reading of the clocks that was taken up to lateSeconds before its offer came.
+	// A leader could otherwise hold time still. An earlier reading, unlike the present less a margin, allows for clocks that jump.
+	lateSeconds = 3
 )
 
 // offer is an Offer whose signature and links have been checked.
 type offer struct {
 	Offer
 	stretch
-	checked voting.Checked
-	came    recordtime.Reading
+	checked  voting.Checked
+	earliest recordtime.Reading
 }
 
 func (n *Node) takeOffer(from *link, m *Offer) {
@@ -32,7 +33,7 @@ func (n *Node) takeOffer(from *link, m *Offer) {
 	if vote.Kind != voting.Offer || vote.View != n.state.View || slices.ContainsFunc(v.waiting, isRepeat) || slices.ContainsFunc(v.taken, isRepeat) {
 		return
 	}
-	o := &offer{Offer: *m, stretch: newStretch(m.Parent, m.Links), came: n.time.LastReading()}
+	o := &offer{Offer: *m, stretch: newStretch(m.Parent, m.Links), earliest: n.readings[0]}
 	if len(m.Links) == 0 || vote.After != m.Parent.Index || vote.Block != o.end() { // guard: offer-names-links
 		return
 	}
@@ -120,7 +121,7 @@ func (n *Node) findFlaw(o *offer) string {
 		return "it has stamped a closing block"
 	case closes:
 		return ""
-	case n.time.Predates(last.Stamp, n.view.entered) || n.time.Predates(last.Stamp+lateMs, o.came): // guard: block-stamp-is-old
+	case n.time.Predates(last.Stamp, o.earliest): // guard: block-stamp-is-old
 		return "its stamps are behind the keepers' clocks"
 	case last.Stamp > parent.Stamp && !n.believes(last.Stamp): // guard: block-stamp-ahead
 		return "its stamps are ahead of the keepers' clocks"

@@ -19,6 +19,8 @@ type link struct {
 	standing Standing
 	// arrivingTick is when part of a long message last came, or zero.
 	heardTick, arrivingTick int64
+	// hitchTick is when a beat last came late, or said that its keeper could not stamp.
+	hitchTick int64
 	// beat is the latest that was made for this node's run.
 	beat Beat
 	// runs is the hash of the beat's list, or zero if that lacks this node's run.

@@ -80,6 +80,8 @@ type Node struct {
 	// beatsDue has the next Output tell every keeper of a change.
 	beatsDue bool
 	time     *recordtime.Time
+	// readings are those of the last few seconds, oldest first.
+	readings [lateSeconds]recordtime.Reading
 	pace     *pace.Monitor
 
 	// state is as the latest write will leave it, and owed is what the latest durable one lets the keeper sign.
@@ -192,6 +194,8 @@ func (n *Node) Tick() {
 	n.pool.refilled += refillBytes
 	if n.ticks%second == 0 {
 		n.time.FollowLeader()
+		copy(n.readings[:], n.readings[1:])
+		n.readings[lateSeconds-1] = n.time.LastReading()
 	}
 	n.time.Tick()
 	n.tickPace()

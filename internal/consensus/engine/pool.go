@@ -243,9 +243,11 @@ func (n *Node) takeRemind(from *link, m *Remind) {
 	}
 }
 
-// isCensored reports whether an item is still not committed long after the leader was reminded of it.
-func (n *Node) isCensored() bool {
-	return slices.ContainsFunc(n.pool.items, func(p *pending) bool { return p.reminded != nil && n.isOverdue(*p.reminded, omittedTicks) })
+// isCensored reports whether an item of up to some size is still not committed long after the leader was reminded of it.
+func (n *Node) isCensored(size int) bool {
+	return slices.ContainsFunc(n.pool.items, func(p *pending) bool {
+		return p.reminded != nil && len(p.Data) <= size && n.isOverdue(*p.reminded, omittedTicks)
+	})
 }
 
 // pleadedAt returns the record time since which this keeper has waited for another's batch that is late, or zero.

@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 
-	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/consensus/voting"
 )
 
@@ -13,7 +12,6 @@ const viewsAGeneration = 1_000_000
 // view is what a node knows of its current view, beyond its state.
 type view struct {
 	enteredTick int64
-	entered     recordtime.Reading
 	// opening is the base on which the view has begun, or is to.
 	opening *voting.Justified
 	// waiting are the leader's offers that the node has yet to take. taken are the latest of the rest, oldest first.
@@ -50,7 +48,7 @@ func (n *Node) leads() bool {
 
 // enterView follows every change of the state's view or generation.
 func (n *Node) enterView() {
-	n.view = view{enteredTick: n.ticks, entered: n.time.LastReading()}
+	n.view = view{enteredTick: n.ticks}
 	n.self.complaint, n.fetching.base = nil, nil
 	n.ballots.tally.Prune(&n.state)
 	n.pool.changed, n.beatsDue = true, true

@@ -16,15 +16,21 @@ package replica
 
 import "kestrelgrid.example/assay/internal/consensus"
 
-// The seam between a keeper and its log is package consensus.
 type (
-	Config  = consensus.Config  //nolint:revive // documented there
-	DiskEnd = consensus.DiskEnd //nolint:revive // documented there
-	Entry   = consensus.Entry   //nolint:revive // documented there
-	Keys    = consensus.Keys    //nolint:revive // documented there
-	Machine = consensus.Machine //nolint:revive // documented there
-	Members = consensus.Members //nolint:revive // documented there
-	Status  = consensus.Status  //nolint:revive // documented there
+	// Config is package consensus's.
+	Config = consensus.Config
+	// DiskEnd is package consensus's.
+	DiskEnd = consensus.DiskEnd
+	// Entry is package consensus's.
+	Entry = consensus.Entry
+	// Keys is package consensus's.
+	Keys = consensus.Keys
+	// Machine is package consensus's.
+	Machine = consensus.Machine
+	// Members is package consensus's.
+	Members = consensus.Members
+	// Status is package consensus's.
+	Status = consensus.Status
 )
 
 // These are package consensus's too.

@@ -51,6 +51,16 @@ type Options struct {
 	Opened func(*keeper.Keeper)
 }
 
+var allSignVotes = os.Getenv("ASSAY_RECORD") == "votes"
+
+// NewRunner is for a test that wraps the replicated log of a cluster without Options.SignedVotes.
+func NewRunner(settings replica.Config) (keeper.Replica, error) {
+	if allSignVotes {
+		return engine.NewRunner(settings)
+	}
+	return replica.NewRunner(settings)
+}
+
 // Cluster is a running network. Its methods fail the test on any error.
 type Cluster struct {
 	*setup.Dealt
@@ -83,7 +93,7 @@ type member struct {
 // New starts a cluster, and returns once it is in the work phase of epoch 1.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	options.SignedVotes = options.SignedVotes || os.Getenv("ASSAY_RECORD") == "votes"
+	options.SignedVotes = options.SignedVotes || allSignVotes
 	c := &Cluster{t: t, options: options, members: map[uint64]*member{}}
 	c.wallMs.Store(time.Now().UnixMilli())
 	plan := setup.Plan{Name: "test", Genesis: c.genesis}
