@@ -10,6 +10,8 @@ that its owner had thrown away. Each patch had added a list or a flag.
 
 ## The design
 
+From rules 7, [an order lists a backup, and it takes two keepers' words](listed-backups.md).
+
 A keeper streams its committed log to the backup, and then logs a word: this backup has the log through that entry. Every keeper holds
 back its answer to an order on funds until all listed backups have it. A refounding replays the log on the real ledger, and drops the open epoch.
 

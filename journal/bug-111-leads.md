@@ -91,9 +91,9 @@ On real processes. The store was a mock of S3.
 | A refill that traces all history again | An election does restart the fill. Its cost on a long history was not measured. |
 | Network file systems | NFS was not at hand. A hung FUSE mount was reported nowhere, which [is fixed](bug-new-the-operators-tools.md). |
 
-## A lead that is an open bug
+## A lead that was [fixed later](bug-new-last-copies-block-refills.md)
 
-A refill from a single keeper moves nothing to its bucket. No file has a second keeper's word, so the trace fetches them all, and it never looks at the room. In virtual time, a disk with room for 30 epochs was given all 40, and beside two keepers it stayed within its room (`TestKnownIssueARefillOnOneKeepersWordNeedsRoomForAllEpochs`). It was not played on real processes, and there was no time to try a fix.
+A refill from a single keeper moves nothing to its bucket. No file has a second keeper's word, so the trace fetches them all, and it never looks at the room. In virtual time, a disk with room for 30 epochs was given all 40, and beside two keepers it stayed within its room. It was not played on real processes.
 
 ## Leads that a later model tester has played
 

@@ -26,7 +26,7 @@ All keepers were rolled back to just before a debit. Their next epoch replaced t
 
 ## A faulty feeder
 
-Three faults of one keeper stay. Two fixes were [built](../experiments/faulty-feeder), and lost.
+This is how it stood under rules 6. [Rules 7 replace it.](listed-backups.md) Three faults of one keeper stayed. Two fixes were [built](../experiments/faulty-feeder), and lost.
 
 **It can spoil a backup that it feeds** (`TestKnownIssueAFeederSpoilsItsBackup`). While sound feeders run, they [write again](bug-94d-rot-in-a-backup-stayed.md) what is missing or damaged. Once they are lost, no program can keep a process from deleting files that it may write. `init` now [refuses](bug-83c-a-stale-copy-founded-a-network.md) what that test leaves, but not a log whose last 20 s are gone or whose end is forged. Only a store that keeps old versions helps, or a second backup that the keeper cannot write.
 

@@ -20,7 +20,7 @@
 
 ## The last 20 s
 
-A copy from the last 20 s passes (`TestKnownIssueACopyOfTheLastSecondsFoundsANetwork`), and so does any if the time given is too early.
+`init` now [checks a copy against receipts](listed-backups.md#how-far-a-copy-reaches). Without any, a copy from the last 20 s passes, and so does any if the time given is too early.
 
 **Why files and time cannot close them.** Take two networks with one history up to a snapshot, which both fail a second later. One confirms a debit in that second. Its snapshot and the other's true backup are the same bytes, and the time of the disaster is the same. So whatever refuses the first refuses a sound backup too. Streaming more often narrows the window to the slowest write, and no further. A second reader, a model that built none of this, agreed, and asked for one more fact from outside.
 

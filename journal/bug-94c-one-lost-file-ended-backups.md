@@ -26,4 +26,4 @@ Model testers found the first three on real processes. The test of the second sh
 | `bucket_bad_copies_total` grew, so `AssayBucketDamaged` could not clear. | Each try at a repair counted. | A missing file counts once. | as for the second |
 | A record just before a lost epoch was never repaired. | A repair began from that very record. | It is fetched on two keepers' word, as in a refill. | `TestTheRecordBeforeALostEpochIsRepairedOnTwoKeepersWord` |
 
-**What is left.** A keeper that restarts must hear all the others before it calls the epoch lost again. If an epoch's index was lost before its transfers were copied, nobody can tell whether a debit undoes one of its credits. For 30 days such a debit needs `--earnings`, `--deposit` or `--force` (`TestKnownIssueALostEpochBlocksAPlainDebit`).
+**What is left.** A keeper that restarts must hear all the others before it calls the epoch lost again. If an epoch's index was lost before its transfers were copied, nobody can tell whether a debit undoes one of its credits. For 30 days such a debit needs `--earnings`, `--deposit` or `--force`. [Every keeper now makes that copy.](bug-new-last-copies-block-refills.md)

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/weights"
@@ -22,7 +23,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -310,9 +310,14 @@ func TestOnlyTheCommandLineLowersABackupsRetention(t *testing.T) {
 
 func withAnEpochThatAllHaveLost(t *testing.T) (_ *keepertest.Cluster, file string) {
 	c, data := withDataOnDisk(t, 1)
+	expectOn(t, c, creditCommand(), 0, "credited", "--id", "deposit", "host-1", "5")
 	for range 3 {
 		c.Play()
 	}
+	c.Until("the index of statements has the epoch", func() bool {
+		files, _ := filepath.Glob(filepath.Join(data, statements.Folder, "*1.transfers-1"))
+		return len(files) > 0
+	})
 	c.Stop(1)
 	for _, f := range archive.KeptFilesOf(1) {
 		noError(t, os.Remove(filepath.Join(data, setup.ArchiveFolder, f.Name())))
@@ -329,7 +334,7 @@ func TestStatusNamesAFileThatAllHaveLostAndDoesNotWaitForIt(t *testing.T) {
 	expectOn(t, c, statusCommand(), 0, lost, "--wait", "1m")
 }
 
-func TestKnownIssueALostEpochBlocksAPlainDebit(t *testing.T) {
+func TestALostEpochBlocksNoPlainDebit(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
 	c, _ := withAnEpochThatAllHaveLost(t)
@@ -337,8 +342,11 @@ func TestKnownIssueALostEpochBlocksAPlainDebit(t *testing.T) {
 	o := c.AsOperator()
 	o.Cautious, o.Client = true, c.Client.Share(client.Options{Patience: time.Second})
 	_, err := o.Transfer(t.Context(), "plain", []weights.Amount{{Name: "host-0", Amount: 5}}, operator.Debit)
-	if err != nil && !strings.Contains(err.Error(), "cannot read the statement") {
-		t.Fatal(err)
+	if err != nil {
+		t.Errorf("a debit that undoes no credit gives: %v", err)
 	}
-	knownbug.Want(t, err == nil, "a debit that undoes no credit gives: %v", err)
+	_, err = o.Transfer(t.Context(), "undo", []weights.Amount{{Name: "host-1", Amount: 5}}, operator.Debit)
+	if !errors.Is(err, operator.ErrNeedsForce) {
+		t.Errorf("a debit that may undo a credit of the lost epoch gives: %v", err)
+	}
 }

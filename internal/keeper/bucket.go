@@ -10,7 +10,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // DefaultKeepEpochs keeps a week of epochs on the disk at the production timing.
@@ -46,7 +45,6 @@ func (k *Keeper) openMover() {
 		return
 	}
 	k.core.Store().Moved = k.shelf.Moved
-	k.statements.CopiedEpochs = protocol.UndoEpochs
 	k.mover = &shelving.Mover{
 		Shelf: k.shelf, Core: k.core, Mender: k.mender, OnArchive: &k.latest.OnArchive, Logger: k.log,
 		Claim: k.claimBucket,

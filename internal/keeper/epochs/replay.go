@@ -145,6 +145,9 @@ func (r Replay) run(ctx context.Context, table *archive.Table, trusts func(after
 	return settled, nil
 }
 
+// ErrNoStart means that neither this keeper nor the one that it asked has the checkpoint from which an epoch starts.
+var ErrNoStart = errors.New("the checkpoint before the epoch cannot be had")
+
 // findStart returns the checkpoint before the epoch: from its record, from this archive, or else from the hints.
 func (r Replay) findStart(whole *pb.Checkpoint, ending *Ending) (*pb.Checkpoint, error) {
 	if whole != nil {
@@ -154,10 +157,13 @@ func (r Replay) findStart(whole *pb.Checkpoint, ending *Ending) (*pb.Checkpoint,
 		return own, nil
 	}
 	hints, err := r.Hints()
-	if err == nil && (hints.GetBefore() == nil || !ending.startsFrom(hints.GetBefore())) {
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoStart, err)
+	}
+	if hints.GetBefore() == nil || !ending.startsFrom(hints.GetBefore()) {
 		return nil, r.stored().damaged(archive.Record, errMisfit)
 	}
-	return hints.GetBefore(), err
+	return hints.GetBefore(), nil
 }
 
 // findStandIns returns nil unless the record's openings lack their outputs, as those of rules 1 and 2 do.

@@ -45,15 +45,22 @@ func (m *Mender) Fill(ctx context.Context, sender uint64, snapshot *pb.Checkpoin
 	return m.copyMissing(ctx, from, max(served+1, m.Core.FirstOpenings(last)), last)
 }
 
-// isLost reports whether a fetch has failed because no live keeper has the file, and those are most of the others.
+// isLost reports whether a fetch has failed because no live keeper has a copy that can be believed, and those are most of the others.
 // The rest may never answer, as a replaced one does not. The repairs go on asking, and get the file if one returns with it.
 func (m *Mender) isLost(from *donors, err error) bool {
 	all, _ := m.Others()
-	return errors.Is(err, errNowhere) && len(from.list()) >= protocol.Majority(len(all))
+	return (errors.Is(err, errNowhere) || errors.Is(err, errUncheckable)) && len(from.list()) >= protocol.Majority(len(all))
 }
 
 // traceAll traces from the snapshot. It leaves each older epoch that is lost to the repairs, and goes on from the end of the one before, as two keepers gave it.
 func (m *Mender) traceAll(ctx context.Context, from *donors, served uint64) error {
+	// Only the epochs that the trace has left may move meanwhile, since it may replace any other.
+	copied := from.toMove
+	from.toMove = newBacklog()
+	defer func() { from.toMove = copied }()
+	from.toMove.noteSize(copied.largest)
+	stopMoving := m.startMoving(ctx, from)
+	defer stopMoving()
 	reached, err := m.trace(ctx, from, from.end, served)
 	for m.isLost(from, err) && reached+1 < from.end.GetEpoch() {
 		m.noteBad(reached, err)
@@ -73,7 +80,15 @@ func (m *Mender) traceAll(ctx context.Context, from *donors, served uint64) erro
 // trace goes back from a checkpoint to the last epoch that this keeper has served, and replaces each file that is bad or missing.
 func (m *Mender) trace(ctx context.Context, from *donors, end *pb.Checkpoint, served uint64) (reached uint64, _ error) {
 	last := from.end.GetEpoch() - 1
+	// An epoch on which no two keepers agreed is fetched only here. It can move once the trace has left it.
+	var fetched uint64
 	err := m.Core.Store().Trace(end, served, func(f archive.File, check archive.Check) error {
+		if fetched > f.Epoch {
+			if err := m.moveFilled(ctx, from, fetched); err != nil {
+				return err
+			}
+			fetched = 0
+		}
 		reached = f.Epoch
 		fault := m.checkFilled(ctx, from, f, check)
 		switch {
@@ -84,6 +99,7 @@ func (m *Mender) trace(ctx context.Context, from *donors, end *pb.Checkpoint, se
 		case f.Epoch == served && epochs.IsForeign(fault):
 			return fault
 		}
+		fetched = f.Epoch
 		err := m.replace(ctx, from, f, check, fault)
 		if foreign, _ := errors.AsType[epochs.ForeignError](fault); err != nil && f.Epoch == last && foreign.OtherNetwork {
 			return fault

@@ -118,6 +118,9 @@ func (m *Mender) awaitUpToDate(ctx context.Context) bool {
 // errNowhere means that every keeper that was asked has said that it lacks a file.
 var errNowhere = errors.New("no other keeper has it")
 
+// errUncheckable means that no two keepers have the same copy of an index, and that its epoch cannot be replayed.
+var errUncheckable = errors.New("one keeper alone has it, and an earlier record that a replay needs cannot be had")
+
 // donors are the keepers to ask for files, in order. One that fails is asked last from then on.
 type donors struct {
 	// end is a trusted checkpoint. It is set only if the epochs between it and a wanted file are in place, as a replay needs.
@@ -169,6 +172,7 @@ func (d *donors) demote(id uint64) {
 // fetch stores the first copy of a file that is whole, passes the checks and can be believed.
 func (m *Mender) fetch(ctx context.Context, from *donors, f archive.File, checks ...archive.Check) error {
 	var failures []string
+	var uncheckable int
 	for _, id := range m.donorsOf(from, f) {
 		err := m.takeOrOvertake(ctx, from, id, f, checks)
 		switch {
@@ -180,12 +184,20 @@ func (m *Mender) fetch(ctx context.Context, from *donors, f archive.File, checks
 			continue
 		case errors.Is(err, archive.ErrBadCopy) && id != ownBucket:
 			m.Logger.Warn("another keeper has a damaged file", "peer", id, "reason", err)
+			if m.admitsDamage(ctx, id, f) {
+				continue
+			}
+		case errors.Is(err, epochs.ErrNoStart):
+			uncheckable++
 		}
 		from.demote(id)
 		failures = append(failures, fmt.Sprintf("keeper %d: %v", id, err))
 	}
 	if len(failures) == 0 {
 		return fmt.Errorf("%s: %w", f.Name(), errNowhere)
+	}
+	if len(failures) == uncheckable && f.Part == archive.Index {
+		return fmt.Errorf("%s: %w", f.Name(), errUncheckable)
 	}
 	return fmt.Errorf("%s cannot be fetched: %q", f.Name(), failures)
 }

@@ -60,7 +60,8 @@ func (m *Mender) noteAttempt(number uint64, askedAll bool) {
 	has, _ := m.Archive.Has(number) // after a failed look it is still awaited
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.lost[number] = (askedAll || m.lost[number]) && (errors.Is(m.bad[number], errNowhere) || errors.Is(m.bad[number], errOneWord) && m.lost[number+1])
+	fault := m.bad[number]
+	m.lost[number] = (askedAll || m.lost[number]) && (errors.Is(fault, errNowhere) || errors.Is(fault, errUncheckable) || errors.Is(fault, errOneWord) && m.lost[number+1])
 	if has || m.lost[number] || askedAll && m.lost[number+1] {
 		delete(m.awaited, number)
 	}
@@ -72,7 +73,7 @@ func (m *Mender) noteAttempt(number uint64, askedAll bool) {
 
 // mendable returns the fault of a bad epoch's file that another keeper may still have, or nil. The caller holds mu.
 func (m *Mender) mendable(number uint64) error {
-	if !m.lost[number] || errors.Is(m.bad[number], errOneWord) {
+	if !m.lost[number] || errors.Is(m.bad[number], errOneWord) || errors.Is(m.bad[number], errUncheckable) {
 		return m.bad[number]
 	}
 	if index := m.indexes[number]; !index.lost {

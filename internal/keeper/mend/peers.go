@@ -2,6 +2,7 @@ package mend
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -13,11 +14,13 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/support/bounded"
 )
 
 const (
 	fingerprintPath, hintsPath = "/archive-fingerprint/", "/archive-hints/"
+	damagePath                 = "/archive-damaged/"
 	// maxHintsBytes is as much as an export's checkpoint may have.
 	maxHintsBytes = 256 << 20
 	// fingerprintPatience keeps a keeper that answers drop by drop from holding up a refill.
@@ -28,6 +31,7 @@ const (
 func (m *Mender) Register(mux *http.ServeMux) {
 	mux.Handle(archive.Route, m.Archive.Handler()) // guard: serve-archive
 	mux.HandleFunc("GET "+fingerprintPath+"{name}", m.serveFingerprint)
+	mux.HandleFunc("GET "+damagePath+"{name}", m.serveDamage)
 	mux.HandleFunc("GET "+hintsPath+"{epoch}", m.serveHints)
 }
 
@@ -62,6 +66,25 @@ func (m *Mender) askFingerprint(ctx context.Context, keeper uint64, f archive.Fi
 	answer := new(wrapperspb.BytesValue)
 	err := peer.Get(ctx, m.Peers(), keeper, fingerprintPath+f.Name(), answer)
 	return answer.GetValue(), err
+}
+
+// serveDamage says whether this keeper's own copy of a file is damaged. The keeper that fetched it cannot tell that from a bad transfer.
+func (m *Mender) serveDamage(w http.ResponseWriter, r *http.Request) {
+	f, ok := archive.ParseName(r.PathValue("name"))
+	if !ok {
+		http.Error(w, "not the name of an archive file", http.StatusBadRequest)
+		return
+	}
+	fault := m.Archive.Verify(f)
+	peer.Answer(w, wrapperspb.Bool(!errors.Is(fault, bucket.ErrFailed) && m.Report(fault)), nil)
+}
+
+// admitsDamage reports whether a keeper says that its copy of a file is damaged. It then has none to give.
+func (m *Mender) admitsDamage(ctx context.Context, keeper uint64, f archive.File) bool {
+	ctx, cancel := context.WithTimeout(ctx, fingerprintPatience)
+	defer cancel()
+	answer := new(wrapperspb.BoolValue)
+	return peer.Get(ctx, m.Peers(), keeper, damagePath+f.Name(), answer) == nil && answer.GetValue()
 }
 
 func (m *Mender) serveHints(w http.ResponseWriter, r *http.Request) {

@@ -3,8 +3,12 @@
 package shelving_test
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/keeper/mend"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -32,17 +36,32 @@ func TestKnownIssueALostRecordBlocksLaterIndexes(t *testing.T) {
 		k.end = a.end
 		a.runAWhile(k)
 		knownbug.Want(t, a.holds(k, index), "with no copy of the index, the keeper says: %v", k.Mender.Trouble())
-
-		a.startWithout(3, a.sound, record)
-		err := a.emptied().Mender.Fill(t.Context(), 2, a.end)
-		knownbug.Want(t, err == nil, "with one copy, a refill gives: %v", err)
-
-		get(0, archive.View(a.keepers[1].disk).Copy(t.Context(), archive.FolderSource(a.sound), index))
-		get(0, a.emptied().Mender.Fill(t.Context(), 2, a.end))
 	})
 }
 
-func TestKnownIssueADamagedLastCopyOfARecordBlocksARefill(t *testing.T) {
+func TestAnIndexThatCannotBeCheckedHoldsUpNoRefillAndIsNamed(t *testing.T) {
+	testmode.Full(t)
+	record, index := archive.File{Epoch: 3, Part: archive.Record}, archive.File{Epoch: 4, Part: archive.Index}
+	withHistory(t, 10, 300, func(t *testing.T, a *archives) {
+		a.startWithout(2, a.sound, record, index)
+		a.startWithout(3, a.sound, record)
+		k := a.emptied()
+		get(0, k.Mender.Fill(t.Context(), 2, a.end))
+		k.end = a.end
+		a.runAWhile(k)
+		if trouble := k.Mender.Trouble(); !k.Mender.HasEpochs() || a.holds(k, index) || !strings.Contains(fmt.Sprint(trouble), index.Name()) || errors.Is(trouble, mend.ErrLost) {
+			t.Errorf("it is ready: %v; it has one keeper's copy: %v; it says: %v", k.Mender.HasEpochs(), a.holds(k, index), trouble)
+		}
+
+		get(0, archive.View(a.keepers[1].disk).Copy(t.Context(), archive.FolderSource(a.sound), index))
+		a.runAWhile(k)
+		if !a.holds(k, index) {
+			t.Errorf("once two keepers have it, the keeper says: %v", k.Mender.Trouble())
+		}
+	})
+}
+
+func TestADamagedLastCopyOfARecordCountsAsNone(t *testing.T) {
 	record := archive.File{Epoch: 3, Part: archive.Record}
 	withHistory(t, 10, 0, func(t *testing.T, a *archives) {
 		damaged := append([]byte(nil), a.file(record)...)
@@ -50,15 +69,22 @@ func TestKnownIssueADamagedLastCopyOfARecordBlocksARefill(t *testing.T) {
 		a.startWithout(2, a.sound, record)
 		get(0, disk.WriteFile(a.keepers[2].disk, record.Name(), damaged))
 		k := a.emptied()
-		err := k.Mender.Fill(t.Context(), 2, a.end)
-		knownbug.Want(t, err == nil, "the refill gives: %v", err)
-
-		get(0, archive.View(a.keepers[2].disk).Remove(record))
 		get(0, k.Mender.Fill(t.Context(), 2, a.end))
+		k.end = a.end
+		a.runAWhile(k)
+		if trouble := k.Mender.Trouble(); !k.Mender.HasEpochs() || !errors.Is(trouble, mend.ErrLost) {
+			t.Errorf("it is ready: %v; it says: %v", k.Mender.HasEpochs(), trouble)
+		}
+
+		get(0, disk.WriteFile(a.keepers[2].disk, record.Name(), a.file(record)))
+		a.runAWhile(k)
+		if !a.holds(k, record) {
+			t.Errorf("once the copy is replaced, the keeper says: %v", k.Mender.Trouble())
+		}
 	})
 }
 
-func TestKnownIssueARefillOnOneKeepersWordNeedsRoomForAllEpochs(t *testing.T) {
+func TestARefillOnOneKeepersWordStaysWithinItsRoom(t *testing.T) {
 	testmode.Full(t)
 	const count, room = 40, 30
 	withHistory(t, count, 0, func(t *testing.T, a *archives) {
@@ -73,7 +99,8 @@ func TestKnownIssueARefillOnOneKeepersWordNeedsRoomForAllEpochs(t *testing.T) {
 			t.Fatalf("beside two keepers, the disk holds %d epochs", held)
 		}
 		a.keepers[2] = a.newKeeper(3, memdisk.New(), new(buckettest.Server))
-		held := refill()
-		knownbug.Want(t, held <= room, "a disk with room for %d epochs is given %d", room, held)
+		if held := refill(); held > room {
+			t.Errorf("a disk with room for %d epochs is given %d", room, held)
+		}
 	})
 }

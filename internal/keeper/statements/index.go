@@ -27,6 +27,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/retry"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Folder is where in a keeper's data folder the index is kept. It may be deleted while the keeper is stopped.
@@ -69,7 +70,7 @@ func Open(data disk.FS, record Record, log *slog.Logger) (*Index, error) {
 		return nil, err
 	}
 	files, err := archive.Open(dir)
-	return &Index{record: record, log: log, dir: dir, files: files, repairs: make(chan span, longestRepairQueue)}, err
+	return &Index{CopiedEpochs: protocol.UndoEpochs, record: record, log: log, dir: dir, files: files, repairs: make(chan span, longestRepairQueue)}, err
 }
 
 // Run keeps the index up with the archive until ctx ends. Its failures slow or stop statements, and nothing else.

@@ -13,8 +13,8 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// The operator's commands judge a new order by recent credits and debits, and must work while the bucket is down.
-// So the index of a keeper with a bucket has a copy of those lines, in one file for each of the last protocol.UndoEpochs epochs.
+// The operator's commands judge a new order by recent credits and debits, and must work while the bucket is down
+// or an epoch is lost. So the index has a copy of those lines, in one file for each of the last protocol.UndoEpochs epochs.
 
 const transfersPart = "transfers-1"
 
