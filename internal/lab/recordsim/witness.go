@@ -1,0 +1,200 @@
+package recordsim
+
+import (
+	"math/bits"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus/engine"
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+// The witness sees every vote that a sound keeper sends, and takes it that the liar would sign anything. So it knows
+// each certificate that could be made, whether or not anyone makes it, and finds a flaw long before that forks the record.
+// It counts quorums by itself, since package voting's count is under test.
+
+type witness struct {
+	// generations are by their roots, which differ between the sides of a fork.
+	generations map[voting.Point]*generation
+	// blocks has every block that was offered, by its end.
+	blocks map[voting.Point]*block
+}
+
+func newWitness() witness {
+	return witness{map[voting.Point]*generation{}, map[voting.Point]*block{}}
+}
+
+type block struct {
+	parent voting.Point
+	links  []engine.Link
+}
+
+func (b *block) last() engine.Link { return b.links[len(b.links)-1] }
+
+// generation is all that sound keepers have signed in one.
+type generation struct {
+	voting.Generation
+	previous *generation
+	// all has every vote, votes those of both rounds, and leaves those for each view.
+	all    []voting.Vote
+	votes  map[voting.Statement][]voting.Vote
+	leaves map[uint64][]voting.Vote
+	// stored and locked are the heads for which a certificate of each round could be made.
+	stored, locked []voting.Head
+	// wantedView is the latest that a sound keeper has complained for, and leftFor the latest that one has left for.
+	wantedView, leftFor uint64
+}
+
+// seen is what the witness last saw of a process, so that it looks only at what is new.
+type seen struct {
+	generation         *generation
+	votes              *engine.Votes
+	leave              voting.Vote
+	lock, commit       voting.Head
+	view, complaintFor uint64
+}
+
+// generationOf returns the generation in which a keeper is. It is nil for an empty one.
+func (w *world) generationOf(k *keeper) *generation {
+	g, s := k.State().Generation, &k.seen
+	if len(g.Roster) == 0 || s.generation != nil && s.generation.Root == g.Root {
+		return s.generation
+	}
+	known := w.witness.generations[g.Root]
+	if known == nil {
+		known = &generation{Generation: g, previous: s.generation, votes: map[voting.Statement][]voting.Vote{}, leaves: map[uint64][]voting.Vote{}}
+		w.witness.generations[g.Root] = known
+		w.note("generation begun", g.Number, g.Roster)
+	}
+	if k.face == nil {
+		w.checkRoster(k, known)
+	}
+	*s = seen{generation: known, votes: s.votes}
+	return known
+}
+
+// observe looks at a message as it leaves its node.
+func (w *world) observe(k *keeper, m engine.Message) {
+	if offer, is := m.Body.(*engine.Offer); is {
+		w.witness.blocks[offer.Vote.Block] = &block{offer.Parent, offer.Links}
+	}
+	if k.face != nil {
+		return
+	}
+	switch body := m.Body.(type) {
+	case *engine.Votes:
+		if body != k.seen.votes {
+			k.seen.votes = body
+			w.observeVotes(k, body.Generation, body.Votes)
+		}
+	case *engine.Beat:
+		for _, v := range body.Votes {
+			isNew := v.Kind == voting.Leave && v != k.seen.leave || v.Kind == voting.Complaint && v.View != k.seen.complaintFor
+			if isNew {
+				w.observeVotes(k, body.Generation, []voting.Vote{v})
+			}
+		}
+	}
+}
+
+// observeVotes takes a sound keeper's votes. The keeper may have closed their generation since it signed them.
+func (w *world) observeVotes(k *keeper, number uint64, votes []voting.Vote) {
+	g := k.seen.generation
+	if g == nil || g.Number != number {
+		g = w.generationOf(k)
+	}
+	for g != nil && g.Number != number {
+		g = g.previous
+	}
+	if g == nil {
+		return
+	}
+	for _, v := range votes {
+		w.checkWord(k, g, v)
+		g.all = append(g.all, v)
+		switch v.Kind {
+		case voting.Complaint:
+			k.seen.complaintFor, g.wantedView = v.View, max(g.wantedView, v.View)
+		case voting.Leave:
+			k.seen.leave, g.leftFor = v, max(g.leftFor, v.View)
+			g.leaves[v.View] = append(g.leaves[v.View], v)
+			w.checkLeaves(g, v.View)
+		default:
+			w.countVote(g, v)
+		}
+	}
+}
+
+func (w *world) countVote(g *generation, v voting.Vote) {
+	wasCertified := w.couldCertify(g, v.Statement)
+	g.votes[v.Statement] = append(g.votes[v.Statement], v)
+	if wasCertified || !w.couldCertify(g, v.Statement) {
+		return
+	}
+	if v.Kind == voting.Stored {
+		g.stored = append(g.stored, v.Head())
+	} else {
+		g.locked = append(g.locked, v.Head())
+	}
+	if !v.IsSure() {
+		w.counts["certificate with unsure votes"]++
+	}
+	w.checkCertificate(g, v.Statement)
+}
+
+func (w *world) couldCertify(g *generation, about voting.Statement) bool {
+	return w.quorum(g, g.votes[about]) != nil
+}
+
+// quorum returns the votes with which the liar's, if there is one, would make a quorum, or nil.
+func (w *world) quorum(g *generation, votes []voting.Vote) []voting.Vote {
+	majority := majorityOf(len(g.Roster))
+	var liar set
+	if w.liar != nil && g.Has(w.liar.id) {
+		liar = setOf(w.liar.id)
+	}
+	if len(votes)+1 < majority {
+		return nil
+	}
+	gather := func(needed int, runs voting.Digest) (chosen []voting.Vote) {
+		signers := liar
+		for _, v := range votes {
+			if (v.IsSure() || v.Runs == runs) && !signers.has(v.Keeper) && g.Has(v.Keeper) {
+				signers, chosen = signers|setOf(v.Keeper), append(chosen, v)
+			}
+		}
+		if bits.OnesCount16(uint16(signers)) < needed {
+			return nil
+		}
+		return chosen
+	}
+	chosen := gather(majority, voting.Digest{})
+	for _, v := range votes {
+		if chosen == nil && !v.IsSure() {
+			chosen = gather(min(majority+1, len(g.Roster)), v.Runs)
+		}
+	}
+	return chosen
+}
+
+// leavesBelow returns those for a view whose locks rank below a head, or also at it.
+func (g *generation) leavesBelow(view uint64, head voting.Head, orAt bool) []voting.Vote {
+	return slices.DeleteFunc(slices.Clone(g.leaves[view]), func(v voting.Vote) bool {
+		return ranksBelow(head, v.Head()) || !orAt && !ranksBelow(v.Head(), head)
+	})
+}
+
+func ranksBelow(a, b voting.Head) bool {
+	return a.View < b.View || a.View == b.View && a.Index < b.Index
+}
+
+// extends reports whether a block is another, or follows it. One that was never seen on offer may.
+func (t *witness) extends(later, earlier voting.Point) bool {
+	for later.Index > earlier.Index {
+		b := t.blocks[later]
+		if b == nil {
+			return true
+		}
+		later = b.parent
+	}
+	return later == earlier
+}
