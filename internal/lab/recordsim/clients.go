@@ -43,7 +43,7 @@ func (w *world) read(k *keeper) (round uint64) {
 }
 
 func (w *world) startClients() {
-	w.repeat(pick[int64](w, 40, 150, 400), func() {
+	w.repeat(pick[int64](w, 70, 200, 200, 500), func() {
 		k := pick(w, w.keepers...)
 		w.propose(k, w.newItem(k.id))
 	})

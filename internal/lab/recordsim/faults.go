@@ -111,12 +111,9 @@ func (w *world) vouchForSome() {
 	}
 }
 
-func (w *world) copyDisks() {
-	for _, k := range w.keepers {
-		if w.chance(0.5) {
-			k.copies = append(k.copies, k.disk.Clone())
-		}
-	}
+func (w *world) copyDisk() {
+	k := pick(w, w.keepers...)
+	k.copies = append(k.copies, k.disk.Clone())
 }
 
 // rollBackOne starts a keeper on an old disk. It often wakes on the other side of a partition, where what it forgot does most harm.
@@ -174,6 +171,11 @@ func (w *world) partition() {
 	size := min(max(majorityOf(len(voters))+pick(w, -2, -1, -1, 0, 0, 1), 1), len(voters))
 	side := setOf(voters[:size]...) | w.anySet()&^setOf(voters...)
 	w.note("fault: partition", side)
+	for _, k := range w.keepers {
+		if w.setting.OldDisks > 0 && w.chance(0.5) {
+			k.copies = append(k.copies, k.disk.Clone())
+		}
+	}
 	w.net.partition(side)
 	if w.liar != nil && w.chance(0.7) {
 		w.liar.straddle(side)

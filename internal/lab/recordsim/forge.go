@@ -172,9 +172,13 @@ func (l *liar) misreport(b *engine.Beat) {
 		func() { b.Generation += far },
 		func() { b.Runs = pick(l.world, nil, append(slices.Clone(b.Runs), l.rand.Uint64())) },
 		func() { b.Seal = l.seal(l.falseSnapshot(&engine.Snapshot{})) },
-		func() { b.Time.WallMs, b.Time.RecordMs, b.Time.CeilingMs = b.Time.WallMs+far, b.Time.RecordMs+far, b.Time.CeilingMs+far },
+		func() {
+			b.Time.WallMs, b.Time.RecordMs, b.Time.CeilingMs = b.Time.WallMs+far, b.Time.RecordMs+far, b.Time.CeilingMs+far
+		},
 		func() { b.Time.WallMs, b.Time.RecordMs = b.Time.WallMs-far, b.Time.RecordMs-far },
-		func() { b.Time.Count.Ms, b.Time.Count.Ahead = b.Time.Count.Ms+pick[int64](l.world, 5*second, far), true },
+		func() {
+			b.Time.Count.Ms, b.Time.Count.Ahead = b.Time.Count.Ms+pick[int64](l.world, 5*second, far), true
+		},
 		func() { b.Pace.Applied, b.Pace.WriteTicks = far, far },
 		func() { b.Pace.Lagging, b.Pace.CutOff, b.Pace.Receives = true, true, false },
 	)()
@@ -237,7 +241,9 @@ func (l *liar) offerFreely(k *keeper, g *generation, s voting.State) {
 func (l *liar) offerFlaw(g *generation, s voting.State, stamp int64) {
 	const day = 24 * 3600 * second
 	last := l.stampAt(s.Tip)
-	offer := func(stamp int64, items ...engine.Item) voting.Point { return l.offer(g, s.View, s.Tip, everyone, stamp, items...) }
+	offer := func(stamp int64, items ...engine.Item) voting.Point {
+		return l.offer(g, s.View, s.Tip, everyone, stamp, items...)
+	}
 	pick(l.world,
 		func() { offer(stamp+day, l.newBatch()) },
 		func() { offer(stamp+liarAheadMs/2, l.newBatch()) },

@@ -58,8 +58,8 @@ type history struct {
 	// confirmed has the states that sound keepers have had, by height. A client may have been told of each.
 	confirmed []*state
 	orders    map[string]*order
-	// Every keeper compacts its log after each compactEvery entries, unless that is zero.
-	compactEvery int
+	// Every keeper compacts its log at the first entry of each epoch, unless their length is zero.
+	epochMs int64
 }
 
 func newHistory(founders []uint64) history {
@@ -99,7 +99,7 @@ func (m *machine) Apply(e consensus.Entry) error {
 	if m.keeper.face == nil {
 		m.world.checkApplied(m.keeper, m.state)
 	}
-	if h.compactEvery > 0 && m.state.height%h.compactEvery == 0 {
+	if h.epochMs > 0 && e.Stamp/h.epochMs > m.state.parent.stamp/h.epochMs {
 		m.keeper.Compact(e.Index, m.state.hash[:])
 	}
 	return nil

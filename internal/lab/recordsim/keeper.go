@@ -125,7 +125,7 @@ func (w *world) configure(k *keeper, log *wal.Log) engine.NodeConfig {
 	cfg := engine.NodeConfig{ID: k.id, Members: named.ids(), Keys: replicatest.Keys(k.id), Log: log}
 	cfg.Clock = func() (wallMs, monoMs int64) {
 		monoMs = w.nowMs + w.nowMs*k.driftPPM/1e6
-		return epochMs + monoMs + k.skewMs, monoMs
+		return startMs + monoMs + k.skewMs, monoMs
 	}
 	if k.face == nil { // twins share a seed, and so pass for one run
 		binary.BigEndian.PutUint64(cfg.Seed[:], w.rand.Uint64())

@@ -92,7 +92,7 @@ type bounds struct {
 
 // A lying leader's stamps may be this far from the clocks. Each restart of a keeper lets it go restartAllowanceMs further ahead.
 const (
-	liarAheadMs, liarBehindMs = 1000, 3000
+	liarAheadMs, liarBehindMs = 1000, 4000
 	restartAllowanceMs        = 31_000
 )
 
@@ -212,7 +212,7 @@ func (w *world) checkBeliefs(k *keeper) {
 	}
 	s, last := k.State(), &k.seen
 	isReal := func(kind voting.Kind, head voting.Head) bool {
-		return head.View == 0 || w.couldCertify(g, voting.Statement{Kind: kind, View: head.View, Block: head.Point})
+		return head.View == 0 || g.couldCertify(voting.Statement{Kind: kind, View: head.View, Block: head.Point})
 	}
 	if commit := s.CommitHead(); commit != last.commit {
 		last.commit = commit
@@ -229,6 +229,14 @@ func (w *world) checkBeliefs(k *keeper) {
 	if s.View != last.view {
 		last.view = s.View
 		w.tracef("  %v is in view %d of generation %d, led by %d", k, s.View, g.Number, g.LeaderOf(s.View))
+		for _, v := range s.Warrant { // its own complaint may have ended the view before it was sent
+			if v.Keeper == k.id {
+				g.wantedView = max(g.wantedView, v.View)
+			}
+		}
+		if s.View > max(g.wantedView, voting.FirstView) && len(g.Roster) > 2 {
+			w.breaks(RealQuorums, "%v is in view %d, which no sound keeper has asked for", k, s.View)
+		}
 	}
 }
 

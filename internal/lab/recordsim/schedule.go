@@ -78,7 +78,7 @@ func Run(setting Setting, seed uint64, trace io.Writer) (Result, error) {
 }
 
 func (w *world) found() {
-	w.history.compactEvery = pick(w, 0, 4, 12, 40)
+	w.history.epochMs = pick[int64](w, 0, 2*second, 5*second)
 	w.net.encodes, w.bounds.isOff = w.chance(0.1), w.chance(0.1)
 	farMs, isUneven := pick[int64](w, 2, 10, 40, 100), w.chance(0.5)
 	for from := range w.net.delayMs {
@@ -102,9 +102,6 @@ func (w *world) found() {
 	}
 	w.startClients()
 	w.repeat(100, w.operate)
-	if w.setting.OldDisks > 0 {
-		w.repeat(400, w.copyDisks)
-	}
 	w.run(pick[int64](w, 0, second, second))
 }
 
@@ -123,6 +120,9 @@ func (w *world) storm() {
 	gapMs := pick[int64](w, 200, 700, 2*second)
 	for end := w.nowMs + 2*second + w.rand.Int64N(6*second); w.nowMs < end && w.broken == nil; {
 		pick(w, kinds...)(w)
+		if w.setting.OldDisks > 0 {
+			w.copyDisk()
+		}
 		w.run(w.rand.Int64N(gapMs))
 	}
 	w.isStormy = false
@@ -283,6 +283,9 @@ func (w *world) expectHalts() {
 				return !a.machine.state.follows(b.machine.state) && !b.machine.state.follows(a.machine.state)
 			})
 		})
+	}
+	if w.history.epochMs > 0 {
+		return // what is compacted cannot be compared
 	}
 	w.run(second) // those that have just started apply their logs
 	if !w.await(haltMs, func() bool { return !disagree() }) {

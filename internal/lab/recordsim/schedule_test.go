@@ -40,6 +40,12 @@ var borne = []Setting{
 	{Keepers: 1, Resizes: true},
 }
 
+func TestMain(m *testing.M) {
+	const heapGrowth = 1000 // percent; a world is small, and collecting it often would take a fifth of the time
+	debug.SetGCPercent(heapGrowth)
+	m.Run()
+}
+
 // tally adds up the results of many schedules.
 type tally struct {
 	sync.Mutex

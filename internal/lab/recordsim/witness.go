@@ -40,17 +40,17 @@ type generation struct {
 	leaves map[uint64][]voting.Vote
 	// stored and locked are the heads for which a certificate of each round could be made.
 	stored, locked []voting.Head
+	certified      map[voting.Statement]bool
 	// wantedView is the latest that a sound keeper has complained for, and leftFor the latest that one has left for.
 	wantedView, leftFor uint64
 }
 
 // seen is what the witness last saw of a process, so that it looks only at what is new.
 type seen struct {
-	generation         *generation
-	votes              *engine.Votes
-	leave              voting.Vote
-	lock, commit       voting.Head
-	view, complaintFor uint64
+	generation   *generation
+	votes        [voting.Complaint + 1]voting.Vote // by kind
+	lock, commit voting.Head
+	view         uint64
 }
 
 // generationOf returns the generation in which a keeper is. It is nil for an empty one.
@@ -61,7 +61,10 @@ func (w *world) generationOf(k *keeper) *generation {
 	}
 	known := w.witness.generations[g.Root]
 	if known == nil {
-		known = &generation{Generation: g, previous: s.generation, votes: map[voting.Statement][]voting.Vote{}, leaves: map[uint64][]voting.Vote{}}
+		known = &generation{
+			Generation: g, previous: s.generation,
+			votes: map[voting.Statement][]voting.Vote{}, leaves: map[uint64][]voting.Vote{}, certified: map[voting.Statement]bool{},
+		}
 		w.witness.generations[g.Root] = known
 		w.note("generation begun", g.Number, g.Roster)
 	}
@@ -82,22 +85,23 @@ func (w *world) observe(k *keeper, m engine.Message) {
 	}
 	switch body := m.Body.(type) {
 	case *engine.Votes:
-		if body != k.seen.votes {
-			k.seen.votes = body
-			w.observeVotes(k, body.Generation, body.Votes)
-		}
+		w.observeVotes(k, body.Generation, body.Votes)
 	case *engine.Beat:
-		for _, v := range body.Votes {
-			isNew := v.Kind == voting.Leave && v != k.seen.leave || v.Kind == voting.Complaint && v.View != k.seen.complaintFor
-			if isNew {
-				w.observeVotes(k, body.Generation, []voting.Vote{v})
-			}
+		w.observeVotes(k, body.Generation, body.Votes)
+	}
+}
+
+func (w *world) observeVotes(k *keeper, generation uint64, votes []voting.Vote) {
+	for i := range votes {
+		if v := &votes[i]; v.Kind != voting.Offer && v.Signature != k.seen.votes[v.Kind].Signature {
+			k.seen.votes[v.Kind] = *v
+			w.observeVote(k, generation, *v)
 		}
 	}
 }
 
-// observeVotes takes a sound keeper's votes. The keeper may have closed their generation since it signed them.
-func (w *world) observeVotes(k *keeper, number uint64, votes []voting.Vote) {
+// observeVote takes a sound keeper's new vote. The keeper may have closed its generation since it signed.
+func (w *world) observeVote(k *keeper, number uint64, v voting.Vote) {
 	g := k.seen.generation
 	if g == nil || g.Number != number {
 		g = w.generationOf(k)
@@ -108,28 +112,29 @@ func (w *world) observeVotes(k *keeper, number uint64, votes []voting.Vote) {
 	if g == nil {
 		return
 	}
-	for _, v := range votes {
-		w.checkWord(k, g, v)
-		g.all = append(g.all, v)
-		switch v.Kind {
-		case voting.Complaint:
-			k.seen.complaintFor, g.wantedView = v.View, max(g.wantedView, v.View)
-		case voting.Leave:
-			k.seen.leave, g.leftFor = v, max(g.leftFor, v.View)
-			g.leaves[v.View] = append(g.leaves[v.View], v)
-			w.checkLeaves(g, v.View)
-		default:
-			w.countVote(g, v)
-		}
+	w.checkWord(k, g, v)
+	g.all = append(g.all, v)
+	switch v.Kind {
+	case voting.Complaint:
+		g.wantedView = max(g.wantedView, v.View)
+	case voting.Leave:
+		g.leftFor, g.leaves[v.View] = max(g.leftFor, v.View), append(g.leaves[v.View], v)
+		w.checkLeaves(g, v.View)
+	default:
+		w.countVote(g, v)
 	}
 }
 
 func (w *world) countVote(g *generation, v voting.Vote) {
-	wasCertified := w.couldCertify(g, v.Statement)
-	g.votes[v.Statement] = append(g.votes[v.Statement], v)
-	if wasCertified || !w.couldCertify(g, v.Statement) {
+	if g.couldCertify(v.Statement) {
 		return
 	}
+	votes := append(g.votes[v.Statement], v)
+	g.votes[v.Statement] = votes
+	if w.quorum(g, votes) == nil {
+		return
+	}
+	g.certified[v.Statement] = true
 	if v.Kind == voting.Stored {
 		g.stored = append(g.stored, v.Head())
 	} else {
@@ -141,9 +146,7 @@ func (w *world) countVote(g *generation, v voting.Vote) {
 	w.checkCertificate(g, v.Statement)
 }
 
-func (w *world) couldCertify(g *generation, about voting.Statement) bool {
-	return w.quorum(g, g.votes[about]) != nil
-}
+func (g *generation) couldCertify(about voting.Statement) bool { return g.certified[about] }
 
 // quorum returns the votes with which the liar's, if there is one, would make a quorum, or nil.
 func (w *world) quorum(g *generation, votes []voting.Vote) []voting.Vote {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// epochMs is true time when a world starts.
-	epochMs = 1_800_000_000_000
+	// startMs is true time when a world starts.
+	startMs = 1_800_000_000_000
 	second  = 1000
 	// maxKeepers bounds the IDs of founders and newcomers together.
 	maxKeepers = 15
@@ -81,7 +81,7 @@ func (w *world) running() []*keeper {
 
 func (w *world) isLiar(id uint64) bool { return w.liar != nil && w.liar.id == id }
 
-func (w *world) trueMs() int64 { return epochMs + w.nowMs }
+func (w *world) trueMs() int64 { return startMs + w.nowMs }
 
 // run lets time pass, unless a promise is broken.
 func (w *world) run(ms int64) {
