@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"maps"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus"
@@ -121,6 +122,8 @@ type mark struct {
 	step
 	// costs and blocks are running totals along the chain.
 	costs, blocks int64
+	// repeats is the index of the last earlier entry of the same item, or zero.
+	repeats uint64
 	// write is the number of the Write that stores it. Until that is durable, data is set.
 	write uint64
 	data  []byte
@@ -166,9 +169,11 @@ func (c *chain) trim(s stretch) stretch {
 // put makes an entry the last, in place of any at its index and after.
 func (c *chain) put(s step, write uint64, data []byte) {
 	kept := s.point.Index - c.base()
-	c.forget(c.marks[kept:])
+	for i := len(c.marks) - 1; i >= int(kept); i-- {
+		c.forget(&c.marks[i])
+	}
 	parent := &c.marks[kept-1]
-	m := mark{step: s, costs: parent.costs + s.cost(), blocks: parent.blocks, write: write, data: data}
+	m := mark{step: s, costs: parent.costs + s.cost(), blocks: parent.blocks, repeats: c.where[s.Item], write: write, data: data}
 	if s.EndsBlock {
 		m.blocks++
 	}
@@ -179,15 +184,16 @@ func (c *chain) put(s step, write uint64, data []byte) {
 // dropBefore makes an index the base.
 func (c *chain) dropBefore(index uint64) {
 	if index > c.base() {
-		c.forget(c.marks[:index-c.base()+1])
+		maps.DeleteFunc(c.where, func(_ voting.Digest, at uint64) bool { return at <= index })
 		c.marks = slices.Clone(c.marks[index-c.base():])
 	}
 }
 
-func (c *chain) forget(marks []mark) {
-	for i := range marks {
-		if m := &marks[i]; c.where[m.Item] == m.point.Index {
-			delete(c.where, m.Item)
-		}
+// forget takes the latest entry of an item. An earlier one may be committed, and others must still be able to fetch it.
+func (c *chain) forget(m *mark) {
+	if m.repeats > c.base() { // guard: earlier-copy-stays-known
+		c.where[m.Item] = m.repeats
+	} else {
+		delete(c.where, m.Item)
 	}
 }

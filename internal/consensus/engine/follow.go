@@ -11,8 +11,7 @@ import (
 const (
 	// maxOffers bounds both those that wait and those that are remembered.
 	maxOffers = 2 * windowBlocks
-	// A stamp must not be from before the reading of the clocks that was taken up to lateSeconds before its offer came.
-	// A leader could otherwise hold time still. An earlier reading, unlike the present less a margin, allows for clocks that jump.
+	// A stamp must not be from more than lateSeconds before its offer came. A leader could otherwise hold time still.
 	lateSeconds = 3
 )
 
@@ -33,7 +32,7 @@ func (n *Node) takeOffer(from *link, m *Offer) {
 	if vote.Kind != voting.Offer || vote.View != n.state.View || slices.ContainsFunc(v.waiting, isRepeat) || slices.ContainsFunc(v.taken, isRepeat) {
 		return
 	}
-	o := &offer{Offer: *m, stretch: newStretch(m.Parent, m.Links), earliest: n.readings[0]}
+	o := &offer{Offer: *m, stretch: newStretch(m.Parent, m.Links), earliest: n.time.ReadingAgo(lateSeconds*1000, n.readings[0])}
 	if len(m.Links) == 0 || vote.After != m.Parent.Index || vote.Block != o.end() { // guard: offer-names-links
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -235,7 +236,11 @@ func (n *Node) Transferred(t *Transfer, err error) {
 
 // install takes a snapshot that two keepers have sealed.
 func (n *Node) install(s *Snapshot) {
-	if s.At.Index <= n.committed || s.Generation.Number < n.state.Generation.Number {
+	if s.At.Index <= n.committed {
+		return
+	}
+	if s.Generation.Number < n.state.Generation.Number {
+		n.halt(fmt.Errorf("%w: two keepers have entry %d in generation %d, which this one has closed before it", ErrForked, s.At.Index, s.Generation.Number))
 		return
 	}
 	// The entries after it may be ones that this keeper has voted for, and so must keep.

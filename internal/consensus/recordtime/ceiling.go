@@ -56,18 +56,40 @@ func (t *Time) TakeReading() Reading {
 	return Reading{mono + t.agreed.offsetMs, mono}
 }
 
-// LastReading is TakeReading that falls back on the time last agreed, so that a keeper which withholds its clock cannot blind this one.
+// LastReading is TakeReading that never fails, so that a leader which withholds its clock cannot blind this keeper.
 func (t *Time) LastReading() Reading {
-	if !t.Known() {
-		return Reading{}
-	}
 	_, mono := t.clock()
-	return Reading{mono + t.agreed.offsetMs, mono}
+	return Reading{mono + t.lastOffsetMs(), mono}
+}
+
+// lastOffsetMs is that of the time last agreed. Until there is one, it is that of the slowest clock but the leader's.
+func (t *Time) lastOffsetMs() int64 {
+	if t.agreed.known {
+		return t.agreed.offsetMs
+	}
+	wall, mono := t.clock()
+	r, offsetMs := t.record(), wall-mono
+	for _, id := range r.Voters {
+		if p := t.peer(id); id != r.Leader && p.fresh(mono) {
+			offsetMs = min(offsetMs, p.offsetMs)
+		}
+	}
+	return offsetMs
+}
+
+// ReadingAgo returns what the clocks showed some time ago. If they have been put forward since an earlier reading, it goes by that.
+func (t *Time) ReadingAgo(ms int64, earlier Reading) Reading {
+	now := t.LastReading()
+	offsetMs := now.clocksMs - now.monoMs
+	if earlier != (Reading{}) {
+		offsetMs = min(offsetMs, earlier.clocksMs-earlier.monoMs)
+	}
+	return Reading{now.monoMs - ms + offsetMs, now.monoMs - ms}
 }
 
 // Predates reports whether a stamp is surely earlier than a reading, even if the clocks have been put back since.
 func (t *Time) Predates(stamp int64, r Reading) bool {
-	return r != Reading{} && stamp < min(r.clocksMs, r.monoMs+t.agreed.offsetMs)-StampToleranceMs
+	return r != Reading{} && stamp < min(r.clocksMs, r.monoMs+t.lastOffsetMs())-StampToleranceMs
 }
 
 // Believes reports whether record time can have reached a stamp.
