@@ -32,11 +32,10 @@ func (w *world) lastOrder() *order {
 	return w.history.origin.order
 }
 
-func (w *world) order(members consensus.Members) *order {
+func (w *world) order(members consensus.Members) {
 	o := &order{members, len(w.changes.orders) + 1}
 	w.changes.orders, w.history.orders[o.item()] = append(w.changes.orders, o), o
 	w.tracef("%s: %v", o.item(), members)
-	return o
 }
 
 // beginChange replaces, adds or removes keepers. It keeps to sizes that bear the schedule's faults.

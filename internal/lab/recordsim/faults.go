@@ -185,7 +185,7 @@ func (w *world) partition() {
 func (w *world) cutLinks() {
 	w.note("fault: one-way cuts")
 	for _, k := range w.keepers {
-		w.net.deaf[k.id] = w.anySet() & w.anySet()
+		w.net.deaf[k.id] = w.fewOf(w.anySet())
 		w.tracef("  %v does not hear %v", k, w.net.deaf[k.id])
 	}
 }

@@ -103,8 +103,8 @@ func (l *liar) campaign(b *engine.Beat, g *generation, s voting.State) {
 		return
 	}
 	own := l.sign(g, voting.Statement{Kind: voting.Complaint, View: view})
-	others := slices.DeleteFunc(slices.Clone(b.Votes), func(v voting.Vote) bool { return v.Kind == voting.Complaint })
-	b.Generation, b.Votes, b.Warrant = g.Number, append(others, own), []voting.Vote{own, own}
+	b.Votes = slices.DeleteFunc(slices.Clone(b.Votes), func(v voting.Vote) bool { return v.Kind == voting.Complaint })
+	b.Generation, b.Votes, b.Warrant = g.Number, append(b.Votes, own), []voting.Vote{own, own}
 	for _, v := range slices.Backward(g.all) {
 		if v.Kind == voting.Complaint {
 			b.Warrant[1] = v

@@ -129,9 +129,8 @@ func (w *world) countVote(g *generation, v voting.Vote) {
 	if g.couldCertify(v.Statement) {
 		return
 	}
-	votes := append(g.votes[v.Statement], v)
-	g.votes[v.Statement] = votes
-	if w.quorum(g, votes) == nil {
+	g.votes[v.Statement] = append(g.votes[v.Statement], v)
+	if w.quorum(g, g.votes[v.Statement]) == nil {
 		return
 	}
 	g.certified[v.Statement] = true

@@ -164,3 +164,5 @@ func (s set) ids() []uint64 {
 func (s set) String() string { return fmt.Sprint(s.ids()) }
 
 func (w *world) anySet() set { return set(w.rand.Uint32()) }
+
+func (w *world) fewOf(s set) set { return s & w.anySet() }
