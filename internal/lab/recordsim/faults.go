@@ -12,7 +12,7 @@ import (
 var faults = []func(*world){
 	(*world).crashOne, (*world).crashMany, (*world).crashWhileWriting, (*world).pauseOne, (*world).vouchForSome,
 	(*world).rollBackOne, (*world).rollBackOne, (*world).wipeOne,
-	(*world).partition, (*world).partition, (*world).cutLinks, (*world).isolateLeader, (*world).isolateNextToCommit, (*world).heal,
+	(*world).partition, (*world).splitBrain, (*world).splitBrain, (*world).cutLinks, (*world).isolateLeader, (*world).isolateNextToCommit, (*world).heal,
 	(*world).changeWeather, (*world).slowOneDown, (*world).setClock, (*world).beginChange,
 }
 
@@ -116,20 +116,29 @@ func (w *world) copyDisk() {
 	k.copies = append(k.copies, k.disk.Clone())
 }
 
+func (w *world) mayRollBack(k *keeper) bool {
+	old := 0
+	for _, other := range w.keepers {
+		old += btoi(other.isOld && other != k)
+	}
+	return old < w.setting.OldDisks
+}
+
+func (w *world) rollBack(k *keeper, earlier *memdisk.Disk) {
+	w.note("fault: old disk", k)
+	w.replaceDisk(k, earlier.Clone())
+	k.isOld = true
+}
+
 // rollBackOne starts a keeper on an old disk. It often wakes on the other side of a partition, where what it forgot does most harm.
 func (w *world) rollBackOne() {
-	old := slices.DeleteFunc(slices.Clone(w.keepers), func(k *keeper) bool { return !k.isOld })
-	candidates := w.keepers
-	if len(old) >= w.setting.OldDisks {
-		candidates = old
-	}
-	if len(candidates) == 0 {
+	keepers := shuffled(w, w.keepers)
+	i := slices.IndexFunc(keepers, w.mayRollBack)
+	if i < 0 {
 		return
 	}
-	k := pick(w, candidates...)
-	w.note("fault: old disk", k)
-	w.replaceDisk(k, recent(w, k.copies).Clone())
-	k.isOld = true
+	k := keepers[i]
+	w.rollBack(k, recent(w, k.copies))
 	if w.chance(0.5) {
 		w.changeSides(k)
 	}
@@ -171,15 +180,44 @@ func (w *world) partition() {
 	size := min(max(majorityOf(len(voters))+pick(w, -2, -1, -1, 0, 0, 1), 1), len(voters))
 	side := setOf(voters[:size]...) | w.anySet()&^setOf(voters...)
 	w.note("fault: partition", side)
-	for _, k := range w.keepers {
-		if w.setting.OldDisks > 0 && w.chance(0.5) {
-			k.copies = append(k.copies, k.disk.Clone())
-		}
-	}
 	w.net.partition(side)
 	if w.liar != nil && w.chance(0.7) {
 		w.liar.straddle(side)
 	}
+}
+
+// splitBrain is the likeliest way to a fork. A bare majority commits, with the liar's help. Then as many of them as may
+// forget that, and join the rest, whom the liar helps as well.
+func (w *world) splitBrain() {
+	voters := w.lastOrder().Voters
+	sound := slices.DeleteFunc(shuffled(w, w.keepers), func(k *keeper) bool { return !slices.Contains(voters, k.id) })
+	slices.SortStableFunc(sound, func(a, b *keeper) int { return btoi(b.isOld) - btoi(a.isOld) })
+	first := sound[:min(majorityOf(len(voters))-btoi(w.liar != nil), len(sound))]
+	var side set
+	for _, k := range first {
+		side |= setOf(k.id)
+		k.copies = append(k.copies, k.disk.Clone())
+	}
+	w.note("fault: split brain", side)
+	w.heal()
+	w.net.partition(side)
+	if w.liar != nil {
+		w.liar.serveBoth(side)
+	}
+	w.run(w.rand.Int64N(2 * second))
+	for _, k := range first {
+		if w.mayRollBack(k) && k.halt == nil {
+			w.rollBack(k, k.copies[len(k.copies)-1])
+			w.restart(k)
+			side &^= setOf(k.id)
+			w.net.partition(side)
+			if w.liar != nil {
+				w.liar.straddle(side)
+			}
+			w.run(w.downtime())
+		}
+	}
+	w.run(w.rand.Int64N(second))
 }
 
 func (w *world) cutLinks() {

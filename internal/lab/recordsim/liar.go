@@ -111,6 +111,15 @@ func (l *liar) straddle(side set) {
 	}
 }
 
+// serveBoth drops every habit that would hinder either side of a partition, and gives each a twin of its own.
+func (l *liar) serveBoth(side set) {
+	l.habits = habits{signsEverything: everyone, opensFreely: everyone, campaigns: pick(l.world, 0, everyone)}
+	l.straddle(side)
+	for _, f := range l.faces {
+		f.hearsAll = len(l.faces) == 1
+	}
+}
+
 func (l *liar) fallSilent() {
 	l.habits = habits{ignores: everyone}
 	for _, f := range l.faces {
