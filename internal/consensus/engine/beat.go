@@ -90,7 +90,12 @@ func (n *Node) takeBeat(from *link, b *Beat) {
 	n.compareHistories(from)
 	n.takeCommit(b.CommitProof)
 	n.catchUp() // it may start the beat's generation
-	if b.Generation != n.state.Generation.Number {
+	// A keeper that has missed generations gets each commit, and asks for its chain, without waiting for a tick.
+	if own := n.state.Generation.Number; b.Generation != own {
+		n.fetching.eager = n.fetching.eager || b.Generation > own && n.fetching.failures == 0
+		if earlier.Generation < b.Generation && b.Generation < own {
+			n.sendBeat(from)
+		}
 		return
 	}
 	n.takeWarrant(b.Warrant)

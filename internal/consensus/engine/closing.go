@@ -18,8 +18,8 @@ import (
 const (
 	rejoinBytes     = 8
 	maxClosingBytes = 8 * (consensus.MaxMembers + 2)
-	// A closing pauses the log for one commit, so a leader offers one in closingTicks, or a few at once.
-	closingTicks, closingBurstTicks = second, 4 * second
+	// A closing pauses the log for one commit, so a leader offers one in closingTicks, or six at once.
+	closingTicks, closingBurstTicks = 2 * second, 14 * second
 	// changeTicks is how long a leader may put off a change of keepers that is due. It has their proofs to hand over first.
 	changeTicks = 30 * second
 )

@@ -96,7 +96,7 @@ type keeper struct {
 
 // cluster runs keepers in virtual time, a millisecond a step. Keepers 1 and 2 share a site, as do 3 and 4, and so on.
 type cluster struct {
-	t       *testing.T
+	t       testing.TB
 	rand    *rand.Rand
 	nowMs   int64
 	events  map[int64][]func()
@@ -110,7 +110,7 @@ type cluster struct {
 	proposed int
 }
 
-func newCluster(t *testing.T, size int) *cluster {
+func newCluster(t testing.TB, size int) *cluster {
 	c := &cluster{t: t, rand: rand.New(rand.NewPCG(1, uint64(size))), events: map[int64][]func(){}, farMs: 40, syncMs: 1}
 	for id := range uint64(size) {
 		c.founded = append(c.founded, id+1)
@@ -126,7 +126,7 @@ func newCluster(t *testing.T, size int) *cluster {
 }
 
 // started returns a cluster in which all have rejoined.
-func started(t *testing.T, size int) *cluster {
+func started(t testing.TB, size int) *cluster {
 	c := newCluster(t, size)
 	c.start(c.founded...)
 	c.settle()

@@ -295,24 +295,36 @@ func (n *Node) failAsk() {
 	f.source++ // guard: ask-another
 }
 
-func (n *Node) takeAnswer(from *link, m *Answer) {
-	f := &n.fetching
+// takeItems keeps those that are wanted, and reports whether the sender has given all that it could.
+func (f *fetching) takeItems(items []Item, wanted []voting.Digest) (full bool) {
 	got, size := 0, 0
-	for _, item := range m.Items {
-		if i := slices.Index(f.ask.Items[got:], item.digest); i >= 0 {
+	for _, item := range items {
+		if slices.Contains(wanted[got:], item.digest) {
 			f.keep(Item{item.Kind, bytes.Clone(item.Data), item.digest})
 			got, size = got+1, size+len(item.Data)
 		}
 	}
-	full := got > 0 && (got == len(f.ask.Items) || size >= answerBytes)
-	if s := newStretch(m.Parent, m.Links); len(m.Links) > 0 && m.Parent.Index < s.end().Index {
-		for _, p := range []*path{f.commit, f.base} {
-			if p != nil && p.parent == s.end() { // guard: links-lead-to-certificate
-				p.prepend(s)
-			}
-		}
-		full = s.end() == f.ask.Through && (m.Parent.Index <= f.ask.After || len(m.Links) == maxAnswerLinks)
+	return got > 0 && (got == len(wanted) || size >= answerBytes)
+}
+
+// takeLinks extends the paths that an answer's links lead to, and reports whether the sender has given all that it could.
+func (f *fetching) takeLinks(m *Answer) (full bool) {
+	if end := f.ask.Through.Index; m.Parent.Index >= end || end-m.Parent.Index != uint64(len(m.Links)) {
+		return false
 	}
+	s := newStretch(m.Parent, m.Links)
+	for _, p := range []*path{f.commit, f.base} {
+		if p != nil && p.parent == s.end() { // guard: links-lead-to-certificate
+			p.prepend(s)
+			f.takeItems(m.Items, []voting.Digest{m.Links[len(m.Links)-1].Item})
+		}
+	}
+	return s.end() == f.ask.Through && (m.Parent.Index <= f.ask.After || len(m.Links) == maxAnswerLinks)
+}
+
+func (n *Node) takeAnswer(from *link, m *Answer) {
+	f := &n.fetching
+	full := f.takeLinks(m) || f.takeItems(m.Items, f.ask.Items)
 	switch {
 	case !f.open || from.id != f.source || m.Number != f.ask.Number:
 	case full:
@@ -350,6 +362,9 @@ func (n *Node) takeAsk(from *link, m *Ask) {
 		answer.Parent = n.chain.at(after).point
 		for index := after + 1; index <= end; index++ {
 			answer.Links = append(answer.Links, n.chain.at(index).Link)
+		}
+		if last := n.chain.at(end); last.Kind == Closing && after < end { // no pool has it, so this saves a round trip
+			answer.Items = append(answer.Items, Item{Closing, n.dataAt(end), last.Item})
 		}
 	}
 	n.send(from, answer)

@@ -142,13 +142,14 @@ func isWellFormed(o *offer) bool {
 }
 
 // believes reports whether record time can have reached a stamp. A keeper that has restarted may have forgotten fast clocks
-// by which a certified block was stamped, and then takes that block's word. It does so once, or a faulty leader could run time up.
+// by which a certified block was stamped, and then takes that block's word. It does so once, and only for a stamp
+// that is further ahead than sound keepers differ, or a faulty leader could run time up.
 func (n *Node) believes(stamp int64) bool {
 	if n.time.Believes(stamp) {
 		return true
 	}
 	certified := n.chain.at(max(n.state.LockHead().Index, n.committed))
-	if n.trustedStamp || certified == nil || n.time.Believes(certified.Stamp) {
+	if n.trustedStamp || certified == nil || n.time.Believes(certified.Stamp-2*recordtime.StampToleranceMs) {
 		return false
 	}
 	n.trustedStamp = true

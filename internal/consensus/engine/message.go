@@ -100,6 +100,9 @@ func DecodeMessage(from, to uint64, data []byte) (Message, error) {
 	if err := decode(data, m.code); err != nil {
 		return Message{}, fmt.Errorf("a message of %d bytes: %w", len(data), err)
 	}
+	if s, is := m.Body.(*Snapshot); is {
+		s.hash = s.Hash()
+	}
 	return m, nil
 }
 

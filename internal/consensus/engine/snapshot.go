@@ -30,6 +30,8 @@ type Snapshot struct {
 	Generation voting.Generation
 	State      []byte
 	Seals      []Seal
+	// hash is set by DecodeMessage, which runs beside the Node.
+	hash voting.Digest
 }
 
 func (*Snapshot) kind() byte { return kindSnapshot }
@@ -190,7 +192,10 @@ func (n *Node) takeSnapshot(from *link, m *Snapshot) {
 	}
 	s.awaited = s.awaited && from.id != s.source
 	snapshot := *m
-	snapshot.Seals = n.findSeals(m.Hash(), m.Seals...)
+	if m.hash == (voting.Digest{}) {
+		snapshot.hash = m.Hash()
+	}
+	snapshot.Seals = n.findSeals(snapshot.hash, m.Seals...)
 	if len(snapshot.Seals) < 2 && !n.isSoleSource(from) { // guard: snapshot-has-two-seals
 		s.failure = errUnsealed
 		return

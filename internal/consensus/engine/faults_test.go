@@ -1,0 +1,278 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
+	"kestrelgrid.example/assay/internal/consensus/voting"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/storage/wal"
+	"kestrelgrid.example/assay/internal/support/testmode"
+)
+
+// forge returns a block on a keeper's tip, signed by that keeper, and sends its batches to some others.
+func (c *cluster) forge(by *keeper, stamp int64, item Item, to ...*keeper) {
+	o := &Offer{Parent: by.state.Tip, Links: []Link{item.Link(stamp, true)}}
+	about := voting.Statement{Kind: voting.Offer, View: by.state.View, After: o.Parent.Index, Block: o.Links[0].After(o.Parent)}
+	o.Vote = by.state.Generation.Sign(voting.Vote{Statement: about, Keeper: by.id}, keys(by.id).Sign).Vote()
+	if item.Kind == Closing {
+		o.Closing = item.Data
+	}
+	for _, k := range to {
+		for _, body := range []Body{&Submit{Item: item}, o} {
+			c.send(Message{From: by.id, To: k.id, Run: by.self.run, Standing: Current, Body: body})
+		}
+	}
+}
+
+func (c *cluster) followers() []*keeper {
+	return slices.DeleteFunc(c.up(), func(k *keeper) bool { return k == c.leader() })
+}
+
+func (c *cluster) awaitOtherLeader(than *keeper, withinMs int64) {
+	c.t.Helper()
+	c.await("another keeper leads", withinMs, func() bool { return c.all(func(k *keeper) bool { return k.Leader() != than.id && k.Leader() != 0 }) })
+}
+
+func TestATwoFacedLeaderIsNamedAndReplaced(t *testing.T) {
+	c := started(t, 6)
+	liar, others := c.leader(), c.followers()
+	c.forge(liar, liar.Now(), NewItem(Batch, []byte("x")), others[:3]...)
+	c.forge(liar, liar.Now(), NewItem(Batch, []byte("y")), others[3:]...)
+	c.awaitOtherLeader(liar, 1000)
+	c.commit(others[0], 2000)
+	c.checkSame()
+	for _, k := range others {
+		if !slices.Equal(k.convicted, []uint64{liar.id}) || !slices.Equal(k.Status().Faulty, k.convicted) {
+			t.Errorf("keeper %d names %v", k.id, k.convicted)
+		}
+	}
+}
+
+func TestAFlawedBlockIsNotStored(t *testing.T) {
+	for name, flaw := range map[string]func(liar *keeper) (int64, Item){
+		"a stamp that is ahead": func(k *keeper) (int64, Item) { return k.Now() + 60_000, NewItem(Batch, []byte("x")) },
+		"a stamp that is old":   func(k *keeper) (int64, Item) { return k.Now() - 5000, NewItem(Batch, []byte("x")) },
+		"a stamp that falls":    func(k *keeper) (int64, Item) { return k.Status().Disk.Stamp - 1, NewItem(Batch, []byte("x")) },
+		"a rejoin by itself":    func(k *keeper) (int64, Item) { return k.Now(), NewItem(Rejoin, make([]byte, rejoinBytes)) },
+		"a roster of its choice": func(k *keeper) (int64, Item) {
+			return k.Status().Disk.Stamp, NewItem(Closing, EncodeClosing([]uint64{k.id}, k.id))
+		},
+		"a leader of its choice": func(k *keeper) (int64, Item) {
+			return k.Status().Disk.Stamp, NewItem(Closing, EncodeClosing(k.roster(), k.id%6+1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := started(t, 6)
+			c.commit(c.at(1), 500)
+			c.run(6000)
+			liar, others := c.leader(), c.followers()
+			tip := liar.state.Tip
+			stamp, item := flaw(liar)
+			c.forge(liar, stamp, item, others...)
+			c.run(41)
+			for _, k := range others {
+				if k.state.Tip != tip {
+					t.Errorf("keeper %d has stored it", k.id)
+				}
+			}
+		})
+	}
+}
+
+func TestASoundForgedBlockIsStored(t *testing.T) {
+	c := started(t, 6)
+	c.forge(c.leader(), c.leader().Now(), NewItem(Batch, []byte("x")), c.followers()...)
+	c.awaitAll("x", 1000)
+}
+
+func TestALeaderThatLeavesABatchOutIsDeposed(t *testing.T) {
+	c := started(t, 6)
+	c.run(4000)
+	liar, victim := c.leader(), c.farKeeper()
+	c.filter = func(m *Message) bool {
+		submit, is := m.Body.(*Submit)
+		return !is || m.To != liar.id || string(submit.Item.Data) != "left out"
+	}
+	c.propose(victim, "left out")
+	for range 25 {
+		_ = liar.Propose(fmt.Append(nil, c.nowMs)) // it has no leader while it is replaced
+		c.run(100)
+	}
+	if !victim.has("left out") || !slices.Equal(victim.Status().Deposed, []uint64{liar.id}) {
+		t.Errorf("the victim has the status %+v", victim.Status())
+	}
+}
+
+func TestOneKeeperChangesNoLeader(t *testing.T) {
+	c := started(t, 6)
+	leader, odd := c.leader(), c.farKeeper()
+	term := leader.term()
+	c.filter = func(m *Message) bool { return m.From+m.To != leader.id+odd.id || m.From != odd.id && m.To != odd.id }
+	c.run(2000)
+	c.commit(odd, 1500) // the others pass it on
+	round, err := odd.Read()
+	c.must(err)
+	c.await("it reads", 500, func() bool { return odd.done >= round })
+	if odd.self.complaint == nil || !c.all(func(k *keeper) bool { return k.term() == term }) {
+		t.Error("a keeper that does not hear the leader does not complain, or has changed the view")
+	}
+}
+
+func TestABareMajorityCommitsWithALinkDown(t *testing.T) {
+	c := started(t, 6)
+	c.crash(siteOf(c.farKeeper().id)...)
+	a, b := c.followers()[0].id, c.followers()[2].id
+	c.filter = func(m *Message) bool { return min(m.From, m.To) != a || max(m.From, m.To) != b }
+	c.commit(c.leader(), 1000)
+}
+
+func TestSlowDisksChangeNoLeader(t *testing.T) {
+	c := started(t, 6)
+	c.syncMs = 2500
+	term := c.leader().term()
+	for range 2 {
+		c.commit(c.farKeeper(), 12_000)
+	}
+	if c.leader().term() != term {
+		t.Error("the leader has changed")
+	}
+}
+
+// rollBack has three of five commit x, and gives the first of them its earlier disk and the two that lack x.
+func rollBack(t *testing.T) *cluster {
+	c := started(t, 5)
+	c.run(1100)
+	old := c.at(3).disk.Clone()
+	c.filter = func(m *Message) bool { return m.From <= 3 == (m.To <= 3) }
+	c.run(2000)
+	c.propose(c.at(3), "x")
+	c.await("x is applied", 1000, func() bool { return c.at(1).has("x") && c.at(2).has("x") })
+	c.crash(3)
+	c.at(3).disk = old
+	c.filter = func(m *Message) bool { return m.From >= 3 == (m.To >= 3) }
+	c.start(3)
+	return c
+}
+
+func TestAnOldDiskUndoesNothing(t *testing.T) {
+	c := rollBack(t)
+	before := c.at(4).committed
+	c.run(10_000)
+	if c.at(4).committed != before {
+		t.Fatal("an old disk has made a quorum")
+	}
+	c.filter = nil
+	c.settle()
+	c.awaitAll("x", 1000)
+	if !c.all(func(k *keeper) bool { return len(k.convicted) == 0 }) {
+		t.Error("the old disk's keeper is named a liar")
+	}
+}
+
+func TestKeepersHaltOnTwoHistories(t *testing.T) {
+	c := rollBack(t)
+	c.must(c.at(3).Vouch()) // by mistake
+	c.run(8000)
+	c.propose(c.at(4), "y")
+	c.await("y is applied", 1000, func() bool { return c.at(5).has("y") })
+	c.filter, c.mayHalt = nil, true
+	c.run(1000)
+	for _, k := range c.keepers {
+		if !errors.Is(k.halted, ErrForked) {
+			t.Errorf("keeper %d has met two histories, and halted with %v", k.id, k.halted)
+		}
+	}
+}
+
+func TestOneKeepersWordHaltsNobody(t *testing.T) {
+	c := started(t, 6)
+	c.filter = func(m *Message) bool {
+		if b, is := m.Body.(*Beat); is && m.From == 1 {
+			b.Shared.Hash[0]++
+		}
+		return true
+	}
+	c.run(1000)
+	c.commit(c.at(2), 500)
+}
+
+func TestAFalseSnapshotIsNotInstalled(t *testing.T) {
+	c := started(t, 6)
+	c.commit(c.at(1), 500)
+	c.compact()
+	c.crash(6)
+	c.at(6).disk.Wipe()
+	sent := 0
+	c.filter = func(m *Message) bool {
+		if s, is := m.Body.(*Snapshot); is && sent == 0 {
+			s.State, sent = []byte("false"), 1
+			s.Seals = append(s.Seals, Seal{m.From, s.Hash(), [64]byte(keys(m.From).Sign(new(s.Hash())[:]))})
+		}
+		return true
+	}
+	c.start(6)
+	c.settle()
+	c.checkSame()
+	if sent == 0 {
+		t.Error("no false snapshot was sent")
+	}
+}
+
+func TestAKeepersJunkStopsAtItsRation(t *testing.T) {
+	testmode.Full(t)
+	c := started(t, 4)
+	liar, junk := c.farKeeper(), strings.Repeat("x", 1<<20)
+	for i := range 2 * rationBytes >> 20 {
+		body := &Submit{Item: NewItem(Batch, fmt.Append(nil, i, junk))}
+		c.send(Message{From: liar.id, To: c.leader().id, Run: liar.self.run, Standing: Current, Body: body})
+		c.run(20)
+	}
+	c.commit(c.leader(), 10_000)
+	if logged := len(c.leader().machine.entries) - 1; logged == 0 || logged > rationBytes>>20 {
+		t.Errorf("%d MiB are logged", logged)
+	}
+}
+
+func TestARecordGoesOnFromACheckpoint(t *testing.T) {
+	c := newCluster(t, 4)
+	origin := Origin{Index: 500, Hash: voting.Digest{1}, Stamp: epochMs + 900, Roster: c.founded, State: []byte("earlier")}
+	for _, k := range c.keepers {
+		k.disk = memdisk.New()
+		if k.id < 4 {
+			log, err := wal.Open(k.disk, wal.Options{})
+			c.must(err)
+			c.must(errors.Join(Found(log, origin), log.Close()))
+		}
+	}
+	c.start(c.founded...)
+	c.run(500)
+	for _, k := range c.keepers[:3] {
+		c.must(k.Vouch())
+	}
+	c.settle()
+	c.commit(c.at(4), 500)
+	c.checkSame()
+	if m := c.at(4).machine; m.entries[0] != "earlier" || m.index <= origin.Index || m.stamps[0] < origin.Stamp {
+		t.Errorf("the keeper that was filled has %+v", m)
+	}
+}
+
+// Sound keepers' ceilings differ a little, so a faulty leader can have a stamp certified that is just past one of them.
+func TestAStampAtTheEdgeRaisesNoCeiling(t *testing.T) {
+	c := started(t, 6)
+	k := c.farKeeper()
+	edge := k.time.CeilingMs() + recordtime.StampToleranceMs + 300
+	k.chain.at(k.committed).Stamp = edge
+	if k.believes(edge + 20_000) {
+		t.Error("it takes a stamp that is 20 s ahead")
+	}
+	k.chain.at(k.committed).Stamp = edge + 60_000
+	if !k.believes(edge + 61_000) {
+		t.Error("it does not go on from a certified stamp that fast clocks have made")
+	}
+}
