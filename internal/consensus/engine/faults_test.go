@@ -276,3 +276,21 @@ func TestAStampAtTheEdgeRaisesNoCeiling(t *testing.T) {
 		t.Error("it does not go on from a certified stamp that fast clocks have made")
 	}
 }
+
+func TestABatchThatNobodyTakesIsGivenUp(t *testing.T) {
+	c := started(t, 4)
+	sent := 0
+	c.filter = func(m *Message) bool {
+		_, refused := m.Body.(*Submit)
+		if refused && m.To == c.leader().id {
+			sent++
+		}
+		return !refused
+	}
+	k := c.farKeeper()
+	c.propose(k, "")
+	c.run(20_000)
+	if sent > 12 || len(k.pool.items) > 0 || k.self.complaint != nil {
+		t.Errorf("it was sent %d times, and its keeper has the status %+v", sent, k.Status())
+	}
+}

@@ -34,6 +34,8 @@ const (
 	remindTicks       = second / 2
 	remindAnywayTicks = 2 * second
 	omittedTicks      = 3 * second / 2
+	// An item is given up if one leader has had it for abandonTicks. No second keeper misses it then, or that leader would be gone.
+	abandonTicks = 15 * second
 )
 
 // load is one keeper's part of the pool.
@@ -195,12 +197,11 @@ func (n *Node) remind() {
 	}
 	own, others := &Remind{After: n.committed}, &Remind{After: n.committed}
 	for _, p := range n.pool.items {
-		waited := n.patience.calm-p.waits.calm >= remindTicks || n.ticks-p.waits.tick >= remindAnywayTicks
 		list := others
 		if p.from == n.self {
 			list = own
 		}
-		if waited && len(list.Items) < maxAskedItems && n.noteReminder(p) {
+		if n.isReminderDue(p) && len(list.Items) < maxAskedItems && n.noteReminder(p) {
 			list.Items = append(list.Items, p.digest)
 		}
 	}
@@ -213,9 +214,22 @@ func (n *Node) remind() {
 	}
 }
 
-// noteReminder drops the item instead, if this keeper has passed on too much for its sender.
+// isReminderDue spaces reminders by half the time that the leader has had the item, since each may have it sent again.
+func (n *Node) isReminderDue(p *pending) bool {
+	waited := n.ticks - p.waits.tick
+	if p.reminded != nil && 2*waited < p.waits.tick-max(p.reminded.tick, n.patience.led.tick) {
+		return false
+	}
+	return n.patience.calm-p.waits.calm >= remindTicks || waited >= remindAnywayTicks
+}
+
+// noteReminder drops the item instead, if it is given up, or this keeper has passed on too much for its sender.
 func (n *Node) noteReminder(p *pending) bool {
 	p.waits = n.moment()
+	if p.reminded != nil && n.isOverdue(*p.reminded, abandonTicks) {
+		n.pool.drop(p.digest)
+		return false
+	}
 	if p.reminded != nil {
 		return true
 	}
