@@ -123,7 +123,9 @@ func (c *Client) AccountsWithoutAddress(ctx context.Context) ([]*pb.Account, err
 func gistOf(accounts []*pb.Account, amount func(*pb.Account) uint64) string {
 	var gist []byte
 	for _, a := range accounts {
-		gist = canon.New("payee").Bytes(gist).Bytes(a.GetKey()).Text(a.GetName()).Bytes(a.GetOwner()).Text(a.GetPayee().GetAddress()).Uint(amount(a)).Sum()
+		encrypted := a.GetPayee().GetEncrypted()
+		gist = canon.New("payee").Bytes(gist).Bytes(a.GetKey()).Text(a.GetName()).Bytes(a.GetOwner()).Uint(amount(a)).
+			Text(a.GetPayee().GetAddress()).Uint(encrypted.GetKeyNumber()).Bytes(encrypted.GetForPayer()).Sum()
 	}
 	return string(gist)
 }

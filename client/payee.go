@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 // PostInstruction says how a host is paid. Two keepers have given its answer or refusal.
@@ -40,7 +42,7 @@ func (c *Client) KeepAndInstruct(ctx context.Context, host protocol.Signer, part
 		}
 		// Under rules 5, a try that was signed could count once there is a delay.
 		if now.GetPayoutDelayMs() == 0 && parts.GetAddress() != "" {
-			return pb.Refuse(pb.Reason_REASON_LIMIT, "this network takes no payout address until its operator has run `assay payouts delay`")
+			return errNoPayoutDelay
 		}
 		instruction := proto.CloneOf(parts)
 		instruction.Epoch, instruction.Follows = now.GetEpoch().GetNumber(), before.GetAccount().GetPayee().GetLastInstruction()
@@ -57,3 +59,37 @@ func (c *Client) KeepAndInstruct(ctx context.Context, host protocol.Signer, part
 		}
 	}
 }
+
+// AddressKeys returns the keys that payout addresses are encrypted to, of which the last is in force. Two keepers have given the same.
+func (c *Client) AddressKeys(ctx context.Context) ([]*pb.AddressKey, error) {
+	now, err := c.GetSettings(ctx, &pb.GetSettingsRequest{WithAddressKeys: true})
+	return now.GetAddressKeys(), err
+}
+
+// EncryptAddress returns the two parts of an instruction or an owner's order that give an account a payout address.
+// The account is a name or a key. Two keepers agree on both keys that can read the address.
+func (c *Client) EncryptAddress(ctx context.Context, account, text string) (tag string, _ *pb.EncryptedAddress, _ error) {
+	confirmed, err := c.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: account})
+	if err != nil {
+		return "", nil, err
+	}
+	now, err := c.GetSettings(ctx, &pb.GetSettingsRequest{WithAddressKeys: true})
+	switch keys := now.GetAddressKeys(); {
+	case err != nil:
+		return "", nil, err
+	case protocol.RulesOf(now.GetEpoch()) < protocol.Version7:
+		return "", nil, ErrPublicAddresses
+	case len(keys) == 0 && now.GetPayoutDelayMs() == 0:
+		return "", nil, errNoPayoutDelay
+	case len(keys) == 0:
+		return "", nil, pb.Refuse(pb.Reason_REASON_LIMIT, "this network takes no payout address until its operator has run `assay payouts rekey`")
+	default:
+		a := confirmed.GetAccount()
+		return address.Encrypt(text, keys[len(keys)-1], a.GetKey(), protocol.SigningKey(a.GetKey(), a.GetSigner()))
+	}
+}
+
+// ErrPublicAddresses means that a network's rules are too old for encrypted addresses.
+var ErrPublicAddresses = errors.New("this network cannot keep a payout address private until its operator has activated rules 7")
+
+var errNoPayoutDelay = pb.Refuse(pb.Reason_REASON_LIMIT, "this network takes no payout address until its operator has run `assay payouts delay`")

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"testing"
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 func (m *mock) PostInstruction(_ context.Context, r *pb.PostInstructionRequest) (*pb.PostInstructionResponse, error) {
@@ -48,6 +50,32 @@ func TestOneFaultyKeeperListsNoFalseAddress(t *testing.T) {
 		listed, err := c.Accounts(t.Context(), &pb.ListAccountsRequest{WithAddress: true})
 		if err != nil || listed[0].GetPayee().GetAddress() != "home" {
 			t.Errorf("the client has %v, %v", listed, err)
+		}
+	})
+}
+
+func TestOneFaultyKeeperGetsNoAddressEncryptedToItsOwnKey(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, sound := liarFirst(t)
+		payer, host, thief := protocol.DeriveKey([]byte("payer"), false), protocol.DeriveKey([]byte("host"), false), protocol.DeriveKey([]byte("thief"), false)
+		public := func(key ed25519.PrivateKey) []byte { return protocol.Signer{Key: key}.Public() }
+		tell := func(m *mock, reader, holder ed25519.PrivateKey) {
+			key := &pb.AddressKey{Number: 1, Key: public(reader)}
+			m.books.settings = &pb.GetSettingsResponse{Epoch: &pb.Epoch{Version: protocol.Version7}, AddressKeys: []*pb.AddressKey{key}}
+			m.books.payee = &pb.Account{Key: public(host), Signer: public(holder)}
+		}
+		tell(liar, thief, thief)
+		for _, m := range sound {
+			tell(m, payer, host)
+		}
+		tag, encrypted, err := c.EncryptAddress(t.Context(), "host", "home")
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, notHolders := address.ReadOwn(host, public(host), tag, encrypted)
+		_, notPayers := address.ReadOwn(payer, public(host), tag, &pb.EncryptedAddress{ForHolder: encrypted.GetForPayer()})
+		if notHolders != nil || notPayers != nil {
+			t.Errorf("the holder has %v, and the payer %v", notHolders, notPayers)
 		}
 	})
 }

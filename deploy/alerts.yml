@@ -93,6 +93,12 @@ groups:
           unless assay:funds_moved_1h <= 2 * max_over_time(assay:funds_moved_1h[8d] offset 1h)
         labels: {severity: page}
         annotations: {summary: "Over a tenth of all funds was {{ $labels.total }} in an hour, and over twice as much as in any hour of the last 8 days."}
+      - alert: AssayNothingPaid
+        expr: >-
+          assay:funds{total="debited"} == assay:funds offset 8d
+          and on() assay:funds{total="rewarded"} > assay:funds offset 8d
+        labels: {severity: ticket}
+        annotations: {summary: "Hosts have earned, and nothing has been debited for 8 days. Is assay payouts run set up?"}
       - record: assay:listed
         expr: max by (keeper) (assay_keeper_listed and ignoring(keeper) assay_keeper_ready == 1)
       - record: assay:removed
@@ -309,6 +315,15 @@ groups:
         expr: assay_auditor_unmatched_credits > 0
         labels: {severity: page}
         annotations: {summary: "The bank has not confirmed a credit. Read the log of {{ $labels.instance }}, and freeze that account."}
+      - alert: AssayPayoutsOverdue
+        # Four days allow for a daily timer and a long weekend. The file stays when runs stop, so that alerts too.
+        expr: time() - assay_payouts_due_since_seconds > 4 * 86400
+        labels: {severity: page}
+        annotations: {summary: "Money has been due to hosts for over 4 days. Read the log of assay payouts run on {{ $labels.instance }}."}
+      - alert: AssayPayoutsFailing
+        expr: assay_payouts_problems > 0 or assay_payouts_returned_ratio > 0.5
+        labels: {severity: ticket}
+        annotations: {summary: "The last payout on {{ $labels.instance }} failed, or mostly came back. Read its log."}
       - alert: AssayAuditFailed
         expr: assay_auditor_failed_epochs > 0
         labels: {severity: page}

@@ -10,9 +10,10 @@ import (
 
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator/payout"
 )
 
-// allMetrics returns the /metrics of a keeper, a relay, and a host with an auditor, once an epoch has settled.
+// allMetrics returns the /metrics of a keeper, a relay, and a host with an auditor and a payer, once an epoch has settled.
 func allMetrics(t *testing.T) (keeper, relay, hosts string) {
 	n := newNetwork(t, keepertest.Options{})
 	n.Play()
@@ -20,7 +21,13 @@ func allMetrics(t *testing.T) (keeper, relay, hosts string) {
 		keeper = n.nodes[0].metrics()
 		return strings.Contains(keeper, "assay_keeper_settled_counts")
 	})
-	return keeper, n.addRelay().metrics(), n.addHost(0, host.Plan{}, nil).metrics() + n.addAuditor(t.TempDir()).metrics()
+	return keeper, n.addRelay().metrics(), n.addHost(0, host.Plan{}, nil).metrics() + n.addAuditor(t.TempDir()).metrics() + payoutMetrics(t)
+}
+
+func payoutMetrics(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "payouts.prom")
+	get(0, payout.Report{}.WriteMetrics(path))
+	return readText(path)
 }
 
 // names returns, sorted, the distinct texts that a pattern's group matches.

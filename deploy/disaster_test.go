@@ -4,7 +4,6 @@ package deploy
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -40,17 +39,16 @@ type doomed struct {
 var stepsOfADisaster = map[string]func(*doomed){
 	"payout/has its file": func(d *doomed) { d.writeOnly("second") },
 	"payout/is not backed up": func(d *doomed) {
-		d.writeOnly("second")
 		d.backup.fail()
-		d.takeInVain("second")
+		d.takeInVain()
 	},
 	"payout/has no receipt": func(d *doomed) {
-		d.payUntilTheBankFails("second", 0)
-		get(0, os.Remove(filepath.Join(d.dir, "payouts", "second.paid")))
+		d.payUntilTheBankFails(0)
+		d.forgetDebit(2)
 	},
-	"payout/has its receipt": func(d *doomed) { d.payUntilTheBankFails("second", 0) },
-	"payout/is half sent":    func(d *doomed) { d.payUntilTheBankFails("second", 2) },
-	"payout/is sent":         func(d *doomed) { d.finish("second") },
+	"payout/has its receipt": func(d *doomed) { d.payUntilTheBankFails(0) },
+	"payout/is half sent":    func(d *doomed) { d.payUntilTheBankFails(2) },
+	"payout/is sent":         func(d *doomed) { d.finish() },
 
 	"adoption/is not backed up": func(d *doomed) {
 		d.backup.fail()
@@ -66,36 +64,35 @@ var stepsOfADisaster = map[string]func(*doomed){
 		d.confirmAdoption()
 		get(0, d.tryNewKey(d.Client))
 		d.rekeyed = true
-		d.finish("second")
+		d.finish()
 	},
 
 	"settlement/waits for the seal": func(d *doomed) {
 		for _, h := range d.Hosts {
 			get(d.Client.PostClaim(d.t.Context(), h.Claim(d.Epoch())))
 		}
-		d.finish("second")
+		d.finish()
 	},
 	"settlement/waits for votes": func(d *doomed) {
 		e := d.Seal(d.Hosts...)
 		d.Open(e, d.Hosts[1:]...)
 		d.Vote(e, d.Hosts...)
-		d.finish("second")
+		d.finish()
 	},
 	"settlement/is not backed up": func(d *doomed) {
 		d.backup.fail()
 		d.lost = d.Epoch().GetNumber()
 		d.Play()
-		d.writeOnly("second")
-		d.takeInVain("second")
+		d.takeInVain()
 	},
 	"settlement/is only in the backup's log": func(d *doomed) {
 		d.backup.takesNoEpoch.Store(true)
 		d.Play()
-		d.finish("second")
+		d.finish()
 	},
 	"settlement/is in the backup's archive": func(d *doomed) {
 		d.Play()
-		d.finish("second")
+		d.finish()
 		d.awaitCopy(3)
 	},
 }
@@ -129,7 +126,7 @@ func newDoomed(t *testing.T, bin string) *doomed {
 	get(d.AsOperator().Transfer(t.Context(), "deposit", []weights.Amount{deposit}, operator.Credit))
 	d.deposits = d.held()
 	d.Play()
-	d.finish("first")
+	d.finish()
 	d.Play()
 	d.awaitCopy(2)
 	return d
@@ -142,29 +139,16 @@ func (d *doomed) awaitCopy(epoch uint64) {
 	})
 }
 
-func (d *doomed) payUntilTheBankFails(name string, payments int) {
-	p := d.payer
-	p.recipe += fmt.Sprintf("eval \"real_$(declare -f send)\"; left=%d; send() { ((left--)) && real_send \"$@\"; }\n", payments)
-	if p.run(name, time.Minute) {
-		d.t.Fatal("the bank did not fail")
-	}
+func (d *doomed) payUntilTheBankFails(payments int) {
+	d.wantExit(fmt.Sprintf("echo %d >takes; pay; echo exit $?; rm takes", payments), 0, "exit 4")
 }
 
-// takeInVain kills the recipe's debit a while after the keepers have carried it out. Any receipt is then paid.
-func (d *doomed) takeInVain(name string) {
-	ctx, kill := context.WithCancel(d.t.Context())
-	defer kill()
-	take := exec.CommandContext(ctx, filepath.Join(d.bin, "assay"), "debit", "--network", d.Layout.Network(), "--payments-key", "payments.key",
-		"--id", name, "--csv", "payouts/"+name+".csv", "--receipt", "payouts/"+name+".paid")
-	take.Dir = d.dir
-	get(0, take.Start())
-	d.Until("the debit is on the record", func() bool {
-		return get(d.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: name})).GetOrder() != nil
-	})
-	time.AfterFunc(time.Second, kill)
-	if take.Wait() == nil {
-		d.finish(name)
-	}
+// takeInVain kills a run a while after the keepers have carried out its debit. By then it has paid any that they confirmed.
+func (d *doomed) takeInVain() {
+	kill, wait := d.start()
+	d.Until("the debit is on the record", func() bool { return get(d.AsOperator().PastDebit(d.t.Context(), "payouts run 2")) != nil })
+	defer time.AfterFunc(time.Second, kill).Stop()
+	wait()
 }
 
 func (d *doomed) confirmAdoption() {
@@ -246,9 +230,8 @@ func (d *doomed) recover(due byName, flags ...string) {
 	if machine := get(owner.Account(t.Context(), p.Client, adopted)); !bytes.Equal(machine.GetSigner(), p.NewHost(laterKey).Public()) {
 		t.Errorf("with %v, the machine is %v", flags, machine)
 	}
-	p.finish("second")
-	p.finish("first")
-	p.run("rest", time.Minute) // it fails if nobody is left to pay
+	p.finish()
+	p.wantExit("pay", 0, "Debited 0")
 
 	// A host that was paid before its adoption leaves that fee to its owner's deposit.
 	sent, held := p.sent(), p.held()

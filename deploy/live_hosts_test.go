@@ -82,13 +82,13 @@ func TestAKeyThatRunsTwiceAlerts(t *testing.T) {
 func TestAnAddressThatAThiefSignsAlertsBeforeItIsInForce(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{})
-	get(0, n.AsOperator().SetPayoutDelay(t.Context(), 72*time.Hour))
+	n.TakeAddresses(72 * time.Hour)
 	h := n.addHost(0, host.Plan{Target: keepertest.Score}, nil)
 	n.nodes = []*node{h}
 	n.await(h, "assay_host_score", keepertest.Score)
 	p := n.prometheus().scrape(1)
 	p.wantFiring()
-	get(0, n.Client.Instruct(t.Context(), n.Hosts[0].Signer, &pb.Instruction{Address: new("thief")}))
+	get(0, n.Client.Instruct(t.Context(), n.Hosts[0].Signer, n.AddressOf(n.Hosts[0].Public(), "thief")))
 	n.RunTo(1, pb.Phase_PHASE_VALIDATION)
 	n.await(h, "assay_host_address_changing", 1)
 	p.scrape(1).wantFiring("AssayHostAddressChanging")

@@ -65,16 +65,18 @@ func TestAStolenDepositKeyGetsNoCashBeforeAnAlertAndADelay(t *testing.T) {
 	const delay = 3 * time.Minute
 	n, ctx, dir := newNetwork(t, keepertest.Options{}), t.Context(), t.TempDir()
 	o, clerk, thief := n.AsOperator(), signing.AtHand(ledgertest.Key("clerk")), n.NewHost("thief")
-	get(0, o.SetPayoutDelay(ctx, delay))
+	n.TakeAddresses(delay)
 	get(0, o.Grant(ctx, &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: 1000}, clerk))
 	// The thief stays far below the limit, and takes the ID and amount of another's real deposit.
 	get(o.With(clerk).Transfer(ctx, "a", []weights.Amount{{Key: n.Hosts[0].Public(), Amount: 5}}, operator.Credit))
 	get(o.With(clerk).Transfer(ctx, "b", []weights.Amount{{Key: thief.Public(), Amount: 7}}, operator.Credit))
-	get(0, n.Client.Instruct(ctx, thief.Signer, &pb.Instruction{Address: new("thief"), Withdrawal: new(uint64(7))}))
+	parts := n.AddressOf(thief.Public(), "thief")
+	parts.Withdrawal = new(uint64(7))
+	get(0, n.Client.Instruct(ctx, thief.Signer, parts))
 	bank, rows := filepath.Join(t.TempDir(), "bank.csv"), fmt.Appendf(nil, "id,key,amount\na,%[1]x,5\nb,%[1]x,7\n", n.Hosts[0].Public())
 	get(0, os.WriteFile(bank, rows, 0o600))
 	allDue := func() (sum uint64) {
-		for _, row := range get(operator.Payouts(ctx, n.Client, 1)).Rows {
+		for _, row := range get(operator.Payouts(ctx, n.Client, 1, nil)).Rows {
 			sum += row.Amount
 		}
 		return sum

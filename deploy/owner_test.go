@@ -34,7 +34,7 @@ func checkOwner(t *testing.T, dir string, epochs []settled) {
 		if totals[line.Name] != line.Total {
 			t.Errorf("%+v does not add up: the lines so far come to %d", line, totals[line.Name])
 		}
-		if line.Order == "week-1" {
+		if line.Order == "payouts run 1" {
 			paid = line
 		}
 	}
@@ -44,7 +44,7 @@ func checkOwner(t *testing.T, dir string, epochs []settled) {
 	if sums["burn"]|sums["funding"]|sums["sweep"] != 0 || -sums["debit"] <= ownersCredit {
 		t.Errorf("the lines of each kind come to %v", sums)
 	}
-	if sent, want := read("bank/week-1-"+paid.Host), fmt.Sprintln(paid.Host, -paid.Amount, "acme@bank.example"); paid.Name != "acme" || sent != want {
+	if sent, want := read("bank.log"), fmt.Sprintf(",%s,%d,acme@bank.example\n", paid.Host, -paid.Amount); paid.Name != "acme" || strings.Count(sent, want) != 1 {
 		t.Errorf("the bank sent %q for the line %+v", sent, paid)
 	}
 	for _, name := range []string{"acme/m1", "acme/m2", "acme/m3"} {
@@ -92,11 +92,14 @@ func checkStranger(t *testing.T, read func(name string) string) {
 			continue
 		}
 		payouts, sent = append(payouts, line.Order), sent-line.Amount
-		if got := read("bank/" + line.Order + "-" + line.Host); got != fmt.Sprintln(line.Host, -line.Amount, "golf@bank.example") {
-			t.Errorf("the bank sent %q for the line %+v", got, line)
+		if want := fmt.Sprintf(",%s,%d,golf@bank.example\n", line.Host, -line.Amount); !strings.Contains(read("bank.log"), want) {
+			t.Errorf("the bank sent %q for the line %+v", read("bank.log"), line)
 		}
 	}
-	if fmt.Sprint(payouts) != "[week-1 week-2]" || line.Total != 0 || sent <= strangersDeposit {
+	if count := strings.Count(read("bank.log"), line.Host); count != len(payouts) {
+		t.Errorf("the bank sent the stranger %d payments for the debits %v", count, payouts)
+	}
+	if fmt.Sprint(payouts) != "[payouts run 1 payouts run 2]" || line.Total != 0 || sent <= strangersDeposit {
 		t.Errorf("the payouts %v sent the stranger %d, and it still holds %d", payouts, sent, line.Total)
 	}
 }

@@ -5,10 +5,7 @@ package deploy
 import (
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"testing"
-	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
@@ -34,10 +31,14 @@ func (p payer) holders() []*keepertest.Host {
 	return append([]*keepertest.Host{p.NewHost(ownersName)}, p.Hosts...)
 }
 
-// earned adds up the rewards less fees on the statements, from an epoch on.
-func (p payer) earned(from uint64) byName {
+func (p payer) earned(from uint64) byName { return p.earnedBy(p.holders(), from) }
+
+func (p payer) sent() byName { return p.sentTo(p.holders()) }
+
+// earnedBy adds up the rewards less fees on the statements, from an epoch on.
+func (p payer) earnedBy(holders []*keepertest.Host, from uint64) byName {
 	sums := byName{}
-	for _, h := range p.holders() {
+	for _, h := range holders {
 		for line, err := range p.Client.Statement(p.t.Context(), h.Name, 0, 0) {
 			kind := get(line, err).GetKind()
 			if line.GetEpoch() >= from && (kind == pb.LineKind_LINE_KIND_REWARD || kind == pb.LineKind_LINE_KIND_FEE) {
@@ -48,14 +49,13 @@ func (p payer) earned(from uint64) byName {
 	return sums
 }
 
-func (p payer) sent() byName {
+func (p payer) sentTo(holders []*keepertest.Host) byName {
 	sums := byName{}
-	for _, h := range p.holders() {
-		for _, path := range get(filepath.Glob(filepath.Join(p.dir, "bank", fmt.Sprintf("*-%x", h.Public())))) {
-			var key string
-			var amount int64
-			get(fmt.Sscan(string(get(os.ReadFile(path))), &key, &amount))
-			sums.add(h.Name, amount)
+	for _, m := range p.payments() {
+		for _, h := range holders {
+			if m.state == "sent" && m.account == fmt.Sprintf("%x", h.Public()) {
+				sums.add(h.Name, m.amount)
+			}
 		}
 	}
 	return sums
@@ -69,10 +69,11 @@ func (p payer) held() byName {
 	return sums
 }
 
-func (p payer) finish(name string) {
-	if !p.run(name, time.Minute) {
-		p.t.Fatalf("the payout %q fails", name)
-	}
+// overtaken has a later payout made while a listed one waits outside the folder, and then finishes that.
+func (p payer) overtaken(name string) {
+	p.wantExit("mv payouts/"+name+".csv .", 0, "")
+	p.crashUntilDone()
+	p.wantExit("mv "+name+".csv payouts && pay", 0, "Debited 0")
 }
 
 func (p payer) lastCheckpoint() (last *pb.Checkpoint) {
@@ -82,7 +83,7 @@ func (p payer) lastCheckpoint() (last *pb.Checkpoint) {
 	return last
 }
 
-func TestTheRecipePaysExactlyOnceInAnyOrderAndAcrossARefounding(t *testing.T) {
+func TestPayoutsAreMadeExactlyOnceInAnyOrderAndAcrossARefounding(t *testing.T) {
 	const ownersDeposit = 1_000_000
 	p, ctx := newPayer(t, keepertest.New(t, keepertest.Options{})), t.Context()
 	deposit := weights.Amount{Name: ownersName, Key: p.NewHost(ownersName).Public(), Amount: ownersDeposit}
@@ -93,20 +94,18 @@ func TestTheRecipePaysExactlyOnceInAnyOrderAndAcrossARefounding(t *testing.T) {
 	p.Play()
 	p.writeOnly("overtaken")
 	p.Play()
-	p.crashUntilDone("early")
-	p.finish("overtaken")
+	p.overtaken("overtaken")
 	p.Play()
 	p.writeOnly("adopted")
 	get(0, p.tryAdoption(p.Client))
-	p.finish("adopted")
+	p.finish()
 
 	// The backup has unpaid earnings. It lacks two epochs, a payout, one that was short, and one that has only its file.
 	p.Play()
 	backup := p.lastCheckpoint()
 	p.Play()
 	p.writeOnly("short")
-	p.crashUntilDone("lost")
-	p.finish("short")
+	p.overtaken("short")
 	p.Play()
 	p.writeOnly("unfinished")
 	due, lost := p.earned(1), p.earned(backup.GetEpoch())
@@ -114,9 +113,10 @@ func TestTheRecipePaysExactlyOnceInAnyOrderAndAcrossARefounding(t *testing.T) {
 	p.Cluster = keepertest.New(t, keepertest.Options{From: backup})
 	p.allow()
 	before := p.sent()
-	for _, name := range []string{"too soon", "unfinished", "lost"} {
-		if p.run(fmt.Sprintf("%q", name), time.Minute) || !maps.Equal(p.sent(), before) {
-			t.Fatalf("the payout %q went on before the lost rewards were credited", name)
+	for _, line := range []string{"pay", "pay --reconcile"} {
+		p.wantExit(line, 4, "credit the lost rewards")
+		if !maps.Equal(p.sent(), before) {
+			t.Fatalf("%s went on before the lost rewards were credited", line)
 		}
 	}
 	for name, amount := range lost {
@@ -127,10 +127,10 @@ func TestTheRecipePaysExactlyOnceInAnyOrderAndAcrossARefounding(t *testing.T) {
 		get(p.AsOperator().Transfer(ctx, "lost rewards of "+name, rows, operator.Credit))
 	}
 	p.Play()
-	p.crashUntilDone("late")
-	for _, name := range []string{"unfinished", "short", "lost", "adopted", "overtaken", "early"} {
-		p.finish(name)
-	}
+	p.wantExit("pay", 4, "this network lacks the debit")
+	p.functions += `eval "plain_$(declare -f pay)"; pay() { plain_pay --reconcile; }` + "\n"
+	p.crashUntilDone()
+	p.wantExit("plain_pay", 0, "Debited 0")
 
 	for name, amount := range p.earned(1) {
 		due[name] += amount

@@ -3,107 +3,199 @@
 package deploy
 
 import (
-	"encoding/hex"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
-	"syscall"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
-	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// payer runs the deployment page's recipe for payouts against real keepers.
-type payer struct {
-	*keepertest.Cluster
-	t                *testing.T
-	bin, dir, recipe string
-}
-
-// run kills the recipe with all its programs after a time, and reports whether it had finished.
-func (p payer) run(name string, patience time.Duration) bool {
-	shell := exec.Command("bash", "-c", p.recipe+"payout "+name)
-	shell.Env = append(os.Environ(), "PATH="+p.bin+":"+os.Getenv("PATH"), "ASSAY_NETWORK="+p.Layout.Network())
-	shell.Dir, shell.Stderr, shell.SysProcAttr = p.dir, p.t.Output(), &syscall.SysProcAttr{Setpgid: true}
-	get(0, shell.Start())
-	crash := time.AfterFunc(patience, func() { _ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) })
-	defer crash.Stop()
-	return shell.Wait() == nil
-}
-
-// crashUntilDone lets each try run a little longer than the last, so that the crashes fall on every step.
-func (p payer) crashUntilDone(name string) (crashes int) {
-	for patience := time.Millisecond; !p.run(name, patience); patience += patience/16 + time.Millisecond {
-		crashes++
-		if patience > time.Minute {
-			p.t.Fatalf("%s never finishes", name)
-		}
-	}
-	return crashes
-}
-
-func newPayer(t *testing.T, c *keepertest.Cluster) payer {
-	return newPayerWith(t, filepath.Dir(build(t)), c)
-}
-
-// newPayerWith takes the folder that has the program.
-func newPayerWith(t *testing.T, bin string, c *keepertest.Cluster) payer {
-	recipe := regexp.MustCompile("(?s)```sh\n(send\\(\\).*?)```").FindSubmatch(get(os.ReadFile("../docs/deployment.md")))[1]
-	p := payer{c, t, bin, t.TempDir(), string(recipe)}
-	get(keys.Generate(filepath.Join(p.dir, "payments.key")))
-	p.allow()
-	return p
-}
-
-// allow puts the recipe's key in force.
-func (p payer) allow() {
-	get(p.AsOperator().SetPaymentsKey(p.t.Context(), keys.Public(get(keys.Load(filepath.Join(p.dir, "payments.key"))))))
-}
-
-// writeOnly leaves a payout as a crash before its debit does.
-func (p payer) writeOnly(name string) {
-	get(0, os.MkdirAll(filepath.Join(p.dir, "payouts"), 0o700))
-	file := filepath.Join(p.dir, "payouts", name+".csv")
-	get(0, exec.Command(filepath.Join(p.bin, "assay"), "payouts", "due", "--network", p.Layout.Network(), "--out", file).Run())
-}
-
-func TestTheRecipePaysExactlyOnceThroughCrashes(t *testing.T) {
+func TestPayoutsAreMadeExactlyOnceThroughCrashes(t *testing.T) {
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: 20}), t.Context()
 	p := newPayer(t, c)
 
 	c.Play()
-	t.Logf("the first payout crashed %d times", p.crashUntilDone("first"))
-	// The second stops after its file. Then a row becomes short, the leader dies, and the receipt is lost once.
+	t.Logf("the first payout crashed %d times", p.crashUntilDone())
+	// The second stops after its file. Then a row becomes short, the leader dies, and the debit's outcome is lost once.
 	c.Play()
 	p.writeOnly("second")
 	short := get(c.Client.GetAccount(ctx, &pb.GetAccountRequest{Host: "host-0"})).GetAccount()
 	get(c.AsOperator().Transfer(ctx, "drain", []weights.Amount{{Key: short.GetKey(), Amount: short.GetBalance()}}, operator.Debit))
 	c.Stop(c.Leader().GetKeeper())
 	for range 2 {
-		get(0, os.RemoveAll(filepath.Join(p.dir, "payouts", "second.paid")))
-		t.Logf("the second payout crashed %d times", p.crashUntilDone("second"))
+		t.Logf("the second payout crashed %d times", p.crashUntilDone())
+		p.wantExit("mv payouts/second.csv.taken-over payouts/second.csv && rm payouts/script-*", 0, "")
+		p.forgetDebit(1)
 	}
 
-	debits := 0
+	debits, sent := map[string]int{}, map[string]int{}
 	for _, h := range c.Hosts {
 		for line, err := range c.Client.Statement(ctx, h.Name, 0, 0) {
 			if order := get(line, err).GetOrder(); order != "" && order != "drain" {
-				debits++
-				key := hex.EncodeToString(h.Public())
-				if sent := string(get(os.ReadFile(filepath.Join(p.dir, "bank", order+"-"+key)))); sent != fmt.Sprintln(key, -line.GetAmount()) {
-					t.Errorf("the bank sent %q for the line %v", sent, line)
-				}
+				debits[fmt.Sprintf("%x %d", h.Public(), -line.GetAmount())]++
 			}
 		}
 	}
-	if sent := get(filepath.Glob(filepath.Join(p.dir, "bank", "[^.]*"))); len(sent) != debits || debits != 2*len(c.Hosts)-1 {
-		t.Errorf("%d hosts have %d debits, and the bank sent %d payments", len(c.Hosts), debits, len(sent))
+	for _, m := range p.payments() {
+		sent[fmt.Sprint(m.account, " ", m.amount)]++
 	}
+	if !maps.Equal(sent, debits) || len(p.payments()) != 2*len(c.Hosts)-1 {
+		t.Errorf("%d hosts have the debits %v, and the bank sent %v", len(c.Hosts), debits, sent)
+	}
+}
+
+// In each round the bank has other faults, some payments bounce, and two runs start at once, of which either may be killed.
+func TestDebitsEqualWhatIsSentOrReturnedWhateverTheBankAndTheRunsDo(t *testing.T) {
+	t.Parallel()
+	const accounts, rounds = 40, 30
+	random := rand.New(rand.NewPCG(3, 4))
+	p := newPayer(t, keepertest.New(t, keepertest.Options{Keepers: 3}))
+	var earned []weights.Amount
+	successes := 0
+	for round := range rounds {
+		earned = append(earned, p.earn(fmt.Sprint("earned-", round), accounts, func(int) uint64 { return 1 + random.Uint64N(100) })...)
+		someone := fmt.Sprintf("%x", earned[random.IntN(accounts)].Key)
+		faults := []string{"touch down", "touch slow", "echo 3 >forgets", "echo 7 >takes", "echo " + someone + " >stuck", "echo " + someone + " >closed"}
+		p.wantExit("rm -f down slow forgets takes stuck closed; touch bank.log; sed -i 's/pending$/sent/; /"+someone+"/s/sent$/returned/' bank.log", 0, "")
+		for range random.IntN(3) {
+			p.wantExit(faults[random.IntN(len(faults))], 0, "")
+		}
+		outcomes := make(chan bool)
+		for range 2 {
+			patience := []time.Duration{time.Minute, time.Duration(random.Int64N(int64(400 * time.Millisecond)))}[min(1, random.IntN(3))]
+			go func() { outcomes <- p.run(patience) }()
+		}
+		if first, second := <-outcomes, <-outcomes; first && second {
+			successes++
+		}
+		if code, _ := p.exit("pay"); code == 0 {
+			successes++
+			p.wantAccounted(earned)
+		}
+		if round%10 == 9 {
+			p.settle()
+			p.refound()
+		}
+	}
+	p.wantExit("rm -f down slow forgets takes stuck closed; sed -i 's/pending$/sent/' bank.log; pay", 0, "")
+	p.wantAccounted(earned)
+	states := map[string]int{}
+	for _, m := range p.payments() {
+		states[m.state]++
+	}
+	if left := get(operator.Earners(t.Context(), p.Client)); len(left) > 0 || successes == 0 || states["returned"] == 0 {
+		t.Errorf("%d accounts are unpaid, %d runs succeeded, and the bank has %v", len(left), successes, states)
+	}
+}
+
+func TestNoRunSucceedsWhileTheBankDisagreesWithADebit(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
+	p.wantExit("touch down; pay", 2, "bank report")
+	p.wantAccounted(earned) // nothing is debited while the bank is down
+	p.wantExit("rm down; echo 1 >forgets; pay", 4, "is debited, and the bank has not taken it")
+	p.wantExit("rm forgets; touch slow; pay", 1, "Pending 300 (payments: 3)")
+	p.wantExit("rm slow; sed -i 1d bank.log; sed -i s/pending/sent/ bank.log; pay", 0, "Sent 300 (payments: 3)")
+
+	id := p.payments()[0].id
+	for lie, text := range map[string]string{
+		id + ",returned,90": "reports 90 for it", id + ",sent,100": "sent 2 times", id + ",pending,100": "though it was sent",
+		id + ",paid,100": "lacks a state", "connecting": "must print only",
+	} {
+		p.wantExit("echo "+lie+" >lies; pay", 4, text)
+		p.wantExit("rm lies; pay", 0, "Sent 0 (payments: 0). Returned 0")
+	}
+	p.wantExit("cp bank.log books; sed -i 1d bank.log; pay", 4, "no longer reports it")
+	p.wantExit("pay --watch 0s", 0, "Sent 0")
+	p.wantExit("sed 1s/sent/returned/ books >bank.log; pay --watch 0s", 0, "Returned 0")
+	p.wantExit("pay --bounce-key ''", 4, "give --bounce-key")
+	p.wantExit("pay --watch 0s", 0, "Debited 100 (payments: 1). Sent 100 (payments: 1). Returned 100")
+	p.wantAccounted(earned)
+	p.wantExit("sed -i 1s/returned/sent/ bank.log; pay", 4, "though it was returned")
+	p.wantExit("pay --watch 0s", 4, "though it was returned")
+}
+
+func TestNoCallOfTheBankOverlapsOneWhoseRunWasKilled(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	earned := p.earn("earned", 3000, func(int) uint64 { return 100 }) // more than a pipe holds
+	orphan := fmt.Sprintf("#!/bin/bash\n[ $1 = report ] || { kill -KILL $PPID; until [ -e go-on ]; do sleep 0.1; done; }\nexec %q $1\n", get(filepath.Abs("testdata/bank")))
+	get(0, os.WriteFile(p.path("orphan"), []byte(orphan), 0o700))
+	p.wantExit("pay --bank ./orphan >/dev/null 2>&1; pay --bank-timeout 1s", 4, "of an earlier run still has")
+	p.wantExit("touch go-on; pay", 0, "Debited 0 (payments: 0). Sent 300000")
+	p.wantAccounted(earned)
+}
+
+func TestAFolderThatLacksPayoutsPaysNothingUntilItIsReconciled(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	p.TakeAddresses(time.Millisecond)
+	p.Play()
+	for _, h := range p.Hosts {
+		get(0, p.Client.Instruct(t.Context(), h.Signer, p.AddressOf(h.Public(), h.Name)))
+	}
+	p.Play()
+	p.wantExit("pay && cp -r payouts copy", 0, "")
+	p.Play()
+	p.wantExit("echo 1 >takes; pay", 4, "UNFINISHED")
+	p.wantExit("rm -r takes payouts; pay", 4, `lacks the payout "payouts run 1"`)
+	p.wantExit("cp copy/* payouts; pay", 4, `lacks the payout "payouts run 2"`)
+	p.wantExit("pay --reconcile", 4, "has settled")
+	// The record no longer has what the last host's unsent payment was to go to.
+	moved := slices.MaxFunc(p.Hosts, func(a, b *keepertest.Host) int { return slices.Compare(a.Public(), b.Public()) })
+	get(0, p.Client.Instruct(t.Context(), moved.Signer, p.AddressOf(moved.Public(), moved.Name+"-moved")))
+	p.Play()
+	p.wantExit("pay --reconcile", 0, "(payments: 1). Pending 0")
+	p.Play()
+	p.finish()
+	for _, m := range p.payments() {
+		if h := strings.TrimSuffix(m.address, "-moved"); fmt.Sprintf("%x", p.NewHost(h).Public()) != m.account {
+			t.Errorf("the bank has %+v", m)
+		}
+	}
+	if sent, due := p.sentTo(p.Hosts), p.earnedBy(p.Hosts, 1); !maps.Equal(sent, due) {
+		t.Errorf("the bank sent %v for earnings of %v", sent, due)
+	}
+	p.wantExit("rm -r payouts; : >bank.log; pay --reconcile --watch 0s", 4, "has settled")
+	p.wantExit("test ! -s bank.log", 0, "")
+}
+
+func TestARunTakesOverTheFolderOfVersion6sScript(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	p.functions += `list() { assay payouts due --out "payouts/$1.csv"; }
+take() { list "$1" && assay debit --payments-key payments.key --id "$1" --csv "payouts/$1.csv" --receipt "payouts/$1.paid"; }
+row() { sed -n "$(($2 + 1))p" "payouts/$1.paid"; }
+key() { row "$@" | cut -d, -f1; }
+bank() { echo "$1-$(key "$1" $2),$(row "$1" $2),,$3" >>bank.log; }
+mark() { printf '\n%s\n' "$(key "$@")" >>"payouts/$1.sent"; }
+credit() { assay credit --operator-key bounce.key --earnings --force --id "${1##*/}-$(key "$@")" "$(key "$@")" 100; }
+`
+	var earned []weights.Amount
+	for i, state := range []string{
+		// All is debited and nothing sent, under a name with slashes.
+		"take 2027/01/09",
+		// A row is sent, one is sent and not marked, one has come back unnoticed, and two are returned, of which the bank had one.
+		"n=2027/01/16; take $n; bank $n 1 sent; mark $n 1; bank $n 2 sent; bank $n 3 returned; mark $n 3; bank $n 4 returned; credit $n 4; credit $n 5; mark $n 5",
+		"take 'no receipt'; rm payouts/no*.paid*",
+		"take .hidden; rm payouts/.hidden.paid.id",
+		"list listed",
+	} {
+		earned = append(earned, p.earn(fmt.Sprint("earned-", i), 6, func(int) uint64 { return 100 })...)
+		p.wantExit("set -e; "+state, 0, "")
+	}
+	p.wantExit("touch down; pay", 4, `the payout "2027/01/09" is not checked`)
+	p.wantExit("rm down; printf 'name,amount\\nhost-0,5\\n' >payouts/other.csv; pay", 4, "no file of `assay payouts due`")
+	p.wantExit("rm payouts/other.csv; pay", 0, "")
+	p.wantAllPaid(earned)
 }

@@ -64,6 +64,8 @@ type prometheus struct {
 	// start is the real time of the first minute, which promtool calls 0.
 	start   time.Time
 	minutes []samples
+	// hourly makes each of those stand for an hour, for rules that look back over days.
+	hourly bool
 }
 
 func (n *network) prometheus() *prometheus {
@@ -124,8 +126,15 @@ func (p *prometheus) want(query string, alerts []string) {
 	for _, alert := range alerts {
 		firing = append(firing, object{"labels": fmt.Sprintf("{alertname=%q}", alert), "value": 1})
 	}
-	check := object{"expr": "group by (alertname) (" + query + ")", "eval_time": fmt.Sprint(len(p.minutes)-1, "m"), "exp_samples": firing}
+	check := object{"expr": "group by (alertname) (" + query + ")", "eval_time": fmt.Sprint(len(p.minutes)-1, p.unit()), "exp_samples": firing}
 	p.check(check)
+}
+
+func (p *prometheus) unit() string {
+	if p.hourly {
+		return "h"
+	}
+	return "m"
 }
 
 // check has promtool compare queries' results with the samples that each expects.
@@ -133,8 +142,9 @@ func (p *prometheus) check(checks ...object) {
 	p.t.Helper()
 	// JSON is also YAML.
 	test := get(json.Marshal(object{
-		"rule_files": []string{get(filepath.Abs("alerts.yml"))},
-		"tests":      []object{{"interval": "1m", "input_series": p.series(), "promql_expr_test": checks}},
+		"rule_files":          []string{get(filepath.Abs("alerts.yml"))},
+		"evaluation_interval": "1" + p.unit(),
+		"tests":               []object{{"interval": "1" + p.unit(), "input_series": p.series(), "promql_expr_test": checks}},
 	}))
 	file := filepath.Join(p.t.TempDir(), "test.yml")
 	get(0, os.WriteFile(file, test, 0o600))
@@ -149,7 +159,7 @@ func (p *prometheus) series() (input []object) {
 	}
 	for series := range all {
 		var zero float64
-		if strings.HasPrefix(series, "process_start_") || strings.Contains(series, "_expiry_") {
+		if strings.HasPrefix(series, "process_start_") || strings.Contains(series, "_expiry_") || strings.Contains(series, "_since_") {
 			zero = float64(p.start.Unix())
 		}
 		var values []string

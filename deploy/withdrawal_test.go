@@ -4,9 +4,6 @@ package deploy
 
 import (
 	"maps"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,38 +13,40 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-func TestTheRecipeServesWithdrawalsOnceThroughCrashesAndARefounding(t *testing.T) {
+func TestWithdrawalsAreServedOnceThroughCrashesAndARefounding(t *testing.T) {
 	const withdrawal = 5000
 	p, ctx := newPayer(t, keepertest.New(t, keepertest.Options{Keepers: 3})), t.Context()
-	instructAll := func(i *pb.Instruction) {
+	instructAll := func(address string, withdrawal *uint64) {
 		for _, h := range p.Hosts {
-			get(0, p.Client.Instruct(ctx, h.Signer, i))
+			parts := new(pb.Instruction)
+			if address != "" {
+				parts = p.AddressOf(h.Public(), address)
+			}
+			parts.Withdrawal = withdrawal
+			get(0, p.Client.Instruct(ctx, h.Signer, parts))
 		}
 	}
 	get(p.AsOperator().Transfer(ctx, "bystander", []weights.Amount{{Name: ownersName, Key: p.NewHost(ownersName).Public(), Amount: 1}}, operator.Credit))
 	deposits := p.held()
-	get(0, p.AsOperator().SetPayoutDelay(ctx, time.Second))
+	p.TakeAddresses(time.Second)
 	p.Play()
-	instructAll(&pb.Instruction{Address: new("home"), Withdrawal: new(uint64(withdrawal))})
+	instructAll("home", new(uint64(withdrawal)))
 	p.Play()
 
 	// From here on a thief's address waits. A payout overtakes another, while the leader is dead.
-	get(0, p.AsOperator().SetPayoutDelay(ctx, 72*time.Hour))
-	instructAll(&pb.Instruction{Address: new("thief")})
+	get(0, p.AsOperator().SetPayoutDelay(ctx, 72*time.Hour, nil))
+	instructAll("thief", nil)
 	p.writeOnly("overtaken")
 	p.Stop(p.Leader().GetKeeper())
-	p.crashUntilDone("first")
-	p.finish("overtaken")
-	instructAll(&pb.Instruction{Withdrawal: new(uint64(withdrawal))})
+	p.overtaken("overtaken")
+	instructAll("", new(uint64(withdrawal)))
 	p.writeOnly("unfinished")
 	p.Play()
 	due := p.earned(1)
 
-	p.Cluster = keepertest.New(t, keepertest.Options{From: p.lastCheckpoint()})
-	p.allow()
-	for _, name := range []string{"unfinished", "last", "first", "overtaken"} {
-		p.finish(name)
-	}
+	p.refound()
+	p.finish()
+	p.wantExit("pay", 0, "Debited 0")
 	for _, h := range p.Hosts {
 		due[h.Name] += 2 * withdrawal
 		deposits[h.Name] -= 2 * withdrawal
@@ -55,9 +54,9 @@ func TestTheRecipeServesWithdrawalsOnceThroughCrashesAndARefounding(t *testing.T
 	if sent, held := p.sent(), p.held(); !maps.Equal(sent, due) || !maps.Equal(held, deposits) {
 		t.Errorf("the bank sent %v of %v, and the hosts hold %v of %v", sent, due, held, deposits)
 	}
-	for _, path := range get(filepath.Glob(filepath.Join(p.dir, "bank", "[^.]*"))) {
-		if sent := string(get(os.ReadFile(path))); !strings.HasSuffix(sent, " home\n") {
-			t.Errorf("the bank sent %q", sent)
+	for _, m := range p.payments() {
+		if m.address != "home" {
+			t.Errorf("the bank sent %+v", m)
 		}
 	}
 }

@@ -82,10 +82,11 @@ func (r refusals) ofOrders() {
 
 func (r refusals) ofInstructions() {
 	signed := func(h *keepertest.Host, epoch uint64, follows []byte) proto.Message {
-		return &pb.PostInstructionRequest{Instruction: h.Instruction(&pb.Instruction{Epoch: epoch, Follows: follows, Address: new("home")})}
+		return &pb.PostInstructionRequest{Instruction: h.Instruction(&pb.Instruction{Epoch: epoch, Follows: follows, Withdrawal: new(uint64(1))})}
 	}
 	r.expect("MALFORMED", new(pb.PostInstructionRequest), new(pb.PostEnrolmentRequest))
 	r.expect("UNFUNDED", signed(r.stranger, 1, nil))
+	r.expect("OUTDATED", &pb.PostInstructionRequest{Instruction: r.member.Instruction(&pb.Instruction{Epoch: 1, Address: new("home")})})
 	r.expect("TOO_LATE", signed(r.member, 0, nil))
 	r.expect("CONFLICT", signed(r.member, 1, []byte("other")))
 	r.expect("LIMIT", signed(r.member, 1, nil))

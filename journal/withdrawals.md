@@ -80,5 +80,5 @@ The delay is no field of `Params`, as was first planned. Hosts check the hash of
 
 - A host that watches nothing for the whole delay loses its funds to a thief. A thief can burn them in any case.
 - A key that is stolen before its first address is in force can only be closed. Staff must then decide whom to pay.
-- Addresses are public. Sealing them to the payments key would tie every account to a key that is meant to be replaced.
+- Addresses were public until [version 7](private-addresses.md), as sealing them to the payments key would tie every account to a key that is meant to be replaced.
 - A receipt that is taken again cannot tell lost rewards from a lost withdrawal. Rewards that were not credited first come out of the deposit. The total stays right.

@@ -91,7 +91,7 @@ func Stakeable(a *pb.Account) uint64 {
 	return funds - min(funds, a.GetPayee().GetWithdrawal())
 }
 
-// BearsOnFunds reports whether an order moves funds, or says when they may leave as cash.
+// BearsOnFunds reports whether an order moves funds, or says when or how they may leave as cash.
 func BearsOnFunds(o *pb.Order) bool {
-	return len(o.GetTransfers())+len(o.GetFreeze())+len(o.GetThaw()) > 0 || o.GetPayoutDelayMs() > 0
+	return len(o.GetTransfers())+len(o.GetFreeze())+len(o.GetThaw()) > 0 || o.GetPayoutDelayMs() > 0 || o.GetAddressKey() != nil
 }

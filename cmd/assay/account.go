@@ -55,7 +55,7 @@ func accountCommand() *cobra.Command {
 			text += "absence  " + absence + "\n"
 		}
 		if a.GetPayee() != nil {
-			text += describePayee(a)
+			text += describePayee(a, nil)
 		}
 		_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 		return err

@@ -24,10 +24,7 @@ func earningsCommand() *cobra.Command {
 		Short: "List what hosts and owners have earned and can be paid now",
 		Long: `Earnings are rewards, less fees and burns, that have not been debited. Hosts do not stake
 them, so they can be paid while the hosts run. A machine's earnings are its owner's.`,
-	}, func(ctx context.Context, c *client.Client, least uint64) (operator.Payable, error) {
-		rows, err := operator.Earnings(ctx, c)
-		return operator.PayableOf(rows, least), err
-	})
+	}, operator.PayableEarnings)
 }
 
 // listPayable makes a command print a list of amounts, or write it as a payout file.
@@ -53,6 +50,11 @@ func listPayable(cmd *cobra.Command, list func(ctx context.Context, c *client.Cl
 			return exitError{exitBadAnswer, errNobodyToPay(withheld)}
 		}
 		cmd.PrintErr(withheld)
+		if *file == "" && payable.Addresses != nil {
+			for i, row := range rows {
+				rows[i].Address = payable.Addresses[string(row.Key)]
+			}
+		}
 		if *asJSON {
 			return printAmountsJSON(cmd, rows)
 		}
@@ -86,6 +88,7 @@ func describeWithheld(p operator.Payable) string {
 	line(p.OverLimit, "which is over what is left of the key's daily limit")
 	line(p.Small, "in amounts under --min")
 	line(p.NoAddress, "until its hosts or owners have an address in force")
+	line(p.Unreadable, "until its hosts or owners give addresses that this key can read")
 	line(p.NotCleared, "which is frozen, locked or behind a held credit")
 	return text.String()
 }

@@ -27,6 +27,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 )
 
@@ -64,7 +65,7 @@ var orderKinds = []orderKind{
 	{command: "owner fund m1 150000", unlock: "credit --id u acme 900000", later: "owner fund m1 7"},
 	{command: "owner replace m1 NEWKEY", later: "owner fund m1 7"},
 	{command: "owner apply CHANGES", later: "owner fund m1 7"},
-	{command: "owner address home", unlock: "payouts delay 1h", later: "owner address away"},
+	{command: "owner address home", before: "payouts rekey", unlock: "payouts delay 1h", later: "owner address away"},
 	{command: "owner withdraw 5", before: "payouts delay 1h", later: "owner withdraw 0"},
 	{command: "owner recovery PUBLIC", later: "owner recovery none --countersign SECRET"},
 	{command: "host address home", before: "payouts delay 1h", later: "host address --cancel", instruction: &pb.Instruction{Address: new("home")}},
@@ -376,11 +377,27 @@ func (s *shop) state() string {
 		}
 		if a.GetPayee() != nil {
 			a.Payee.LastInstruction = nil
+			s.readAddresses(a)
 		}
 		a.Key, a.Nonce, a.LastOrder = nil, 0, nil
 		text += fmt.Sprintln(a)
 	}
 	return text
+}
+
+// readAddresses gives golf and acme their addresses as they read them, since each try has another tag.
+func (s *shop) readAddresses(a *pb.Account) {
+	path, p := map[string]string{"golf": filepath.Join(s.words["GOLF"], keys.HostFile), "acme": s.words["OWNER"]}[a.GetName()], a.GetPayee()
+	if path == "" {
+		return
+	}
+	key, err := keys.Load(path)
+	noError(s.t, err)
+	p.Address, err = address.ReadOwn(key, a.GetKey(), p.GetAddress(), p.GetEncrypted())
+	noError(s.t, err)
+	p.NextAddress, err = address.ReadOwn(key, a.GetKey(), p.GetNextAddress(), p.GetNextEncrypted())
+	noError(s.t, err)
+	p.Encrypted, p.NextEncrypted = nil, nil
 }
 
 // backupsAreClosed goes by the orders that were carried out, since no look-up tells it.
@@ -405,8 +422,11 @@ func (s *shop) stall(kind orderKind) (arrive func() error) {
 	}
 	switch ctx := s.t.Context(); {
 	case kind.instruction != nil:
-		request := new(pb.PostInstructionRequest)
-		_ = s.c.Client.KeepAndInstruct(ctx, s.hostIn("GOLF"), kind.instruction, func(i *pb.Instruction) error {
+		request, parts := new(pb.PostInstructionRequest), kind.instruction
+		if parts.GetAddress() != "" {
+			parts = s.c.AddressOf(s.hostIn("GOLF").Public(), parts.GetAddress())
+		}
+		_ = s.c.Client.KeepAndInstruct(ctx, s.hostIn("GOLF"), parts, func(i *pb.Instruction) error {
 			signed, request.Instruction = i, i
 			return errors.New("it stalls")
 		})

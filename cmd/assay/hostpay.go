@@ -13,31 +13,56 @@ import (
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 // wholeDeposit stands for the amount of a withdrawal.
 const wholeDeposit = "all"
 
-// instructor makes the instruction that a command's arguments ask for.
-type instructor func(args []string) (*pb.Instruction, error)
+// instructor makes the instruction that a command's arguments ask for, or none if they ask only how the host is paid.
+type instructor func(ctx context.Context, m *machine, account *pb.Account, args []string) (*pb.Instruction, error)
 
 func hostAddressCommand(f *hostFlags) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "address (ADDRESS | --cancel)", Short: "Sign the address at which the market pays this host",
+		Use: "address [ADDRESS | --cancel]", Short: "Sign the address at which the market pays this host, or show it",
 		Long: `The address comes into force after the market's delay, during which the running host warns
-of it. Anyone can read it on the record. The market says what form it must have.`,
+of it. It is encrypted, so that only the market's payer and this host's key can read it.
+The market says what form it must have.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	cancel := cmd.Flags().Bool("cancel", false, "call off the change that waits; if it was a thief's, run assay host close instead")
-	return f.instruct(cmd, func(args []string) (*pb.Instruction, error) {
+	public := publicFlag(cmd)
+	return f.instruct(cmd, func(ctx context.Context, m *machine, account *pb.Account, args []string) (*pb.Instruction, error) {
 		switch {
-		case *cancel == (len(args) > 0):
+		case *cancel && len(args) > 0:
 			return nil, errors.New("give either an address or --cancel")
 		case *cancel:
 			return &pb.Instruction{Address: new("")}, nil
+		case len(args) == 0:
+			return nil, nil
 		}
-		return &pb.Instruction{Address: &args[0]}, protocol.CheckAddress(args[0])
+		tag, encrypted, err := encryptAddress(ctx, m.client, hex.EncodeToString(m.signer.Public()), args[0], *public)
+		if err != nil {
+			return nil, err
+		}
+		return m.keepIfGiven(account, args[0], &pb.Instruction{Address: &tag, Encrypted: encrypted}), nil
 	})
+}
+
+// keepIfGiven returns the instruction for an address that the host has given before under the same address key, or else the fresh one.
+// Each encryption has another tag, so a repeated command would otherwise begin the wait again.
+func (m *machine) keepIfGiven(account *pb.Account, text string, fresh *pb.Instruction) *pb.Instruction {
+	p := account.GetPayee()
+	for _, given := range []*pb.Instruction{
+		{Address: new(p.GetAddress()), Encrypted: p.GetEncrypted()},
+		{Address: new(p.GetNextAddress()), Encrypted: p.GetNextEncrypted()},
+	} {
+		read, err := address.ReadOwn(m.signer.Key, account.GetKey(), given.GetAddress(), given.GetEncrypted())
+		if err == nil && read == text && given.GetEncrypted().GetKeyNumber() == fresh.GetEncrypted().GetKeyNumber() {
+			return given
+		}
+	}
+	return fresh
 }
 
 func hostWithdrawCommand(f *hostFlags) *cobra.Command {
@@ -110,7 +135,9 @@ has this key can undo that. Then run "assay host leave", and join with a new key
 If no address is in force yet, only the market's operator can pay the funds out.`,
 		Args: cobra.NoArgs,
 	}
-	return f.instruct(cmd, func([]string) (*pb.Instruction, error) { return &pb.Instruction{Close: true}, nil })
+	return f.instruct(cmd, func(context.Context, *machine, *pb.Account, []string) (*pb.Instruction, error) {
+		return &pb.Instruction{Close: true}, nil
+	})
 }
 
 // parseWithdrawal refuses a request that no payout would serve, since it would only keep funds from work.
@@ -138,11 +165,16 @@ func (f *hostFlags) instruct(cmd *cobra.Command, draft instructor) *cobra.Comman
 			return err
 		}
 		defer m.client.Close()
-		if _, _, err := m.ownAccount(cmd.Context()); err != nil {
+		account, _, err := m.ownAccount(cmd.Context())
+		if err != nil {
 			return err
 		}
-		instruction, err := draft(args)
+		instruction, err := draft(cmd.Context(), m, account, args)
 		if err != nil {
+			return err
+		}
+		if instruction == nil {
+			_, err := fmt.Fprint(cmd.OutOrStdout(), describePayee(account, m.signer.Key))
 			return err
 		}
 		if err := m.client.Instruct(cmd.Context(), m.signer, instruction); err != nil {
@@ -157,7 +189,7 @@ func (f *hostFlags) instruct(cmd *cobra.Command, draft instructor) *cobra.Comman
 func (m *machine) printPayee(cmd *cobra.Command) error {
 	account, _, err := m.ownAccount(cmd.Context())
 	if err == nil {
-		_, err = fmt.Fprint(cmd.OutOrStdout(), describePayee(account))
+		_, err = fmt.Fprint(cmd.OutOrStdout(), describePayee(account, m.signer.Key))
 	}
 	return carriedOutBut("the account cannot be shown", err)
 }

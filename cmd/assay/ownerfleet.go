@@ -38,9 +38,7 @@ func (f *ownerFlags) fleetCommands() []*cobra.Command {
 			return order, err
 		}),
 		ownerApplyCommand(f),
-		f.giveOrder(&cobra.Command{
-			Use: "address ADDRESS", Short: "Sign the address at which the market pays this owner, from now on", Args: cobra.ExactArgs(1),
-		}, setOwnersAddress),
+		ownerAddressCommand(f),
 		f.giveOrderOnce(&cobra.Command{
 			Use: "withdraw (AMOUNT | all)", Short: "Ask for some or all of the deposit back", Args: cobra.ExactArgs(1),
 			Long: `Earnings are paid unasked. This asks for more, in place of any earlier request, so 0 calls
@@ -147,10 +145,18 @@ func applyChanges(ctx context.Context, d owner.Drafter, path string, rows []weig
 	return d.Apply(ctx, changes)
 }
 
-func setOwnersAddress(_ context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
-	order := d.Fleet()
-	order.Address = args[0]
-	return order, protocol.CheckAddress(args[0])
+func ownerAddressCommand(f *ownerFlags) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "address ADDRESS", Short: "Sign the address at which the market pays this owner, from now on", Args: cobra.ExactArgs(1),
+		Long: `The address is encrypted, so that only the market's payer and the owner's key can read it.
+"assay owner show" with no argument shows it, and so does "assay owner sign".`,
+	}
+	public := publicFlag(cmd)
+	return f.giveOrder(cmd, func(ctx context.Context, d owner.Drafter, args []string) (_ *pb.OwnerOrder, err error) {
+		order := d.Fleet()
+		order.Address, order.Encrypted, err = encryptAddress(ctx, d.Client(), d.Who(), args[0], *public)
+		return order, err
+	})
 }
 
 func withdrawForOwner(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {

@@ -30,7 +30,11 @@ func ownerSignCommand(f *ownerFlags) *cobra.Command {
 			if err := f.sign(order, signer); err != nil {
 				return err
 			}
-			cmd.PrintErr(owner.Describe(order), "If that is right, give the output to `assay owner send`.\n")
+			description, err := owner.Describe(order, signer.Key)
+			if err != nil {
+				return err
+			}
+			cmd.PrintErr(description, "If that is right, give the output to `assay owner send`.\n")
 			return printJSON(cmd, order)
 		},
 	}

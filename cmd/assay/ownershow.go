@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -20,7 +21,8 @@ import (
 func ownerShowCommand(f *ownerFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "show [OWNER]", Short: "Show an owner and its machines, by name or key", Args: cobra.MaximumNArgs(1),
-		Long: `Show an owner and its machines. With OWNER, a name or a public key, it needs no secret.
+		Long: `Show an owner and its machines. With OWNER, a name or a public key, it needs no secret,
+and shows only the tag of the payout address.
 
 Scores, rewards and states are those of the last settled epoch:
   working  its claim was accepted
@@ -37,9 +39,9 @@ Scores, rewards and states are those of the last settled epoch:
 			return err
 		}
 		defer c.Close()
+		var signer protocol.Signer
 		if len(args) == 0 {
-			signer, err := f.signer(c.Network())
-			if err != nil {
+			if signer, err = f.signer(c.Network()); err != nil {
 				return err
 			}
 			args = []string{cmp.Or(f.owner, hex.EncodeToString(signer.Public()))}
@@ -63,7 +65,7 @@ Scores, rewards and states are those of the last settled epoch:
 		if *asJSON {
 			return printOwnerJSON(cmd, account, fleet, epoch)
 		}
-		return printOwner(cmd.OutOrStdout(), account, fleet, epoch)
+		return printOwner(cmd.OutOrStdout(), account, signer.Key, fleet, epoch)
 	}
 	return cmd
 }
@@ -93,11 +95,11 @@ func printOwnerJSON(cmd *cobra.Command, account *pb.Account, fleet []owner.Machi
 	return printJSON(cmd, map[string]any{"owner": text, "machines": machines, "last_epoch": fmt.Sprint(epoch)})
 }
 
-func printOwner(w io.Writer, account *pb.Account, fleet []owner.Machine, epoch uint64) error {
+func printOwner(w io.Writer, account *pb.Account, key ed25519.PrivateKey, fleet []owner.Machine, epoch uint64) error {
 	fmt.Fprintf(w, "Owner %s has %d, of which %d is earnings.\n", accountLabel(account), account.GetBalance(), account.GetEarnings())
 	fmt.Fprint(w, ownersKeysText(account))
 	if account.GetPayee() != nil {
-		fmt.Fprint(w, describePayee(account))
+		fmt.Fprint(w, describePayee(account, key))
 	}
 	for _, t := range account.GetTokens() {
 		fmt.Fprintf(w, "token    %x can %s\n", t.GetKey(), owner.DescribeToken(t))

@@ -16,25 +16,26 @@ import (
 func init() { root.AddCommand(payoutsCommand()) }
 
 func payoutsCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "payouts", Short: "List what is due to hosts and owners, and govern how they are paid"}
+	cmd := &cobra.Command{Use: "payouts", Short: "Pay hosts and owners, list what is due to them, and govern how they are paid"}
 	due := &cobra.Command{
 		Use:   "due",
 		Short: "List what can be paid now, with the addresses that hosts and owners have signed",
 		Long: `An account is due its earnings and what it has asked to withdraw, as far as its free
 balance reaches without the credits that are still held. One with no address in force is
-left out. Until a delay is set, there are no addresses, and this lists all earnings.`,
+left out. Until a delay is set, there are no addresses, and this lists all earnings.
+
+An address shows as its tag, unless --payments-key reads it. A file always has the tags.`,
 	}
-	payer := due.Flags().String("payments-key", "", "list no more than the key in this `file` may still debit today; the largest amounts are cut")
+	payer := due.Flags().String("payments-key", "", "read addresses with the key in this `file`, and list no more than it may still debit today")
 	list := func(ctx context.Context, c *client.Client, least uint64) (operator.Payable, error) {
-		payable, err := operator.Payouts(ctx, c, least)
-		if err != nil || *payer == "" {
-			return payable, err
+		if *payer == "" {
+			return operator.Payouts(ctx, c, least, nil)
 		}
 		key, err := signing.ReadKey(*payer)
-		if err == nil {
-			err = payable.FitLimit(ctx, c, key.Public, least)
+		if err != nil {
+			return operator.Payable{}, err
 		}
-		return payable, err
+		return operator.PayableBy(ctx, c, key, least)
 	}
 	freeze := &cobra.Command{
 		Use: "freeze ACCOUNT...", Short: "Stop the payouts of hosts or owners, as after a credit that the bank does not confirm",
@@ -42,7 +43,7 @@ left out. Until a delay is set, there are no addresses, and this lists all earni
 Take a false credit back with "assay debit --deposit" once it is free.`,
 	}
 	thaw := &cobra.Command{Use: "thaw ACCOUNT...", Short: "Let the payouts of frozen accounts go on"}
-	cmd.AddCommand(listPayable(due, list), payoutDelayCommand(), setFrozen(freeze, true), setFrozen(thaw, false))
+	cmd.AddCommand(payoutsRunCommand(), listPayable(due, list), payoutDelayCommand(), rekeyCommand(), setFrozen(freeze, true), setFrozen(thaw, false))
 	return cmd
 }
 
@@ -51,18 +52,25 @@ func payoutDelayCommand() *cobra.Command {
 		Use: "delay DURATION", Short: "Let hosts sign addresses and withdraw, after this delay",
 		Long: `A host's new address comes into force after the delay, so that the host can stop a thief's.
 A credit is held for as long, so that you can match it with the bank. Allow for a weekend,
-as with 72h. Waits that have begun are cut to it, but never grow. Earlier credits are not held.`,
+as with 72h. Waits that have begun are cut to it, but never grow. Earlier credits are not held.
+
+In a network that has no address key yet, this also does what "assay payouts rekey" does.`,
 		Args: cobra.ExactArgs(1),
 	}
-	cmd.RunE = operatorFlags(cmd).run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
+	f := newRekeying(cmd)
+	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		delay, err := time.ParseDuration(args[0])
 		if err != nil || delay < time.Millisecond || delay > protocol.MaxPayoutDelay {
 			return fmt.Errorf("%q is not a time from 1ms to %.0fh, such as 72h", args[0], protocol.MaxPayoutDelay.Hours())
 		}
-		if err := o.SetPayoutDelay(cmd.Context(), delay); err != nil {
+		key, err := f.firstKey(cmd, o)
+		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "From now on a host's new address waits, and a credit is held, for %v.\n", delay)
+		if err := o.SetPayoutDelay(cmd.Context(), delay, key); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "From now on a host's new address waits, and a credit is held, for %v.\n%s", delay, describeReaders(key))
 		return err
 	})
 	return cmd

@@ -61,7 +61,7 @@ func TestAStrangerJoinsByAURLAndGetsItsDepositBackOnce(t *testing.T) {
 		t.Helper()
 		path := filepath.Join(dir, name)
 		expectOn(t, c, debitCommand(), 0, "", "--id", name, "--csv", path, "--receipt", path+".paid")
-		if receipt, err := os.ReadFile(path + ".paid"); string(receipt) != want {
+		if receipt, err := os.ReadFile(path + ".paid"); string(receipt) != strings.ReplaceAll(want, "TAG", tagOf(t, c, "rig")) {
 			t.Errorf("the receipt of %s is %q (%v), not %q", name, receipt, err, want)
 		}
 	}
@@ -70,15 +70,16 @@ func TestAStrangerJoinsByAURLAndGetsItsDepositBackOnce(t *testing.T) {
 	list(0, "first")
 	list(0, "overtaken")
 	for range 2 {
-		take("first", "key,amount,signed_address\n"+key+",400,home\n")
+		take("first", "key,amount,signed_address\n"+key+",400,TAG\n")
 		take("overtaken", "key,amount\n")
 	}
 
 	asHost(0, "", "address", "thief")
-	expectOn(t, c, accountCommand(), 0, "CHANGES  to thief", "rig")
+	asHost(0, "address  home\nCHANGES  to thief", "address")
+	expectOn(t, c, accountCommand(), 0, "CHANGES  to private:", "rig")
 	page := httptest.NewRecorder()
 	site.Config.Handler.ServeHTTP(page, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/hosts/"+key, nil))
-	if !strings.Contains(page.Body.String(), "The new address thief waits") {
+	if !strings.Contains(page.Body.String(), "The new address is private, and waits") {
 		t.Errorf("the host's page is %s", page.Body)
 	}
 	asHost(0, "due      600", "close")
@@ -88,7 +89,45 @@ func TestAStrangerJoinsByAURLAndGetsItsDepositBackOnce(t *testing.T) {
 	take("frozen", "key,amount\n")
 	expectOn(t, c, payoutsCommand(), 0, "paid again", "thaw", "rig")
 	list(0, "last")
-	take("last", "key,amount,signed_address\n"+key+",600,home\n")
+	take("last", "key,amount,signed_address\n"+key+",600,TAG\n")
+}
+
+func tagOf(t *testing.T, c *keepertest.Cluster, who string) string {
+	account, err := owner.Account(t.Context(), c.Client, who)
+	noError(t, err)
+	return account.GetPayee().GetAddress()
+}
+
+func TestAFrozenAccountsEarningsAreSaidToBeHeldBack(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	expectOn(t, c, creditCommand(), 0, "", "--id", "earned", "--earnings", "--force", "host-0", "700")
+	expectOn(t, c, payoutsCommand(), 0, "", "freeze", "host-0")
+	const text = "Held back: 700, which is frozen"
+	expectOn(t, c, earningsCommand(), exitBadAnswer, text, "--out", filepath.Join(t.TempDir(), "file"))
+	expectOn(t, c, payoutsCommand(), exitBadAnswer, text, "due", "--out", filepath.Join(t.TempDir(), "file"))
+}
+
+func TestARepeatedAddressWaitsNoLongerAndOlderRulesPublishNoneUnasked(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	s := shopOn(t, keepertest.New(t, keepertest.Options{From: keepertest.BooksOfRules(t, protocol.Version6)}), nil)
+	s.do("payouts delay 1h")
+	for _, line := range []string{"host address home", "owner address home", "payouts rekey"} {
+		cmd, args := s.parse(line)
+		expectOn(t, s.c, cmd, exitBadInput, "until its operator has activated rules 7", args...)
+	}
+	s.do("host address home --public; owner address home --public")
+	expectOn(t, s.c, accountCommand(), 0, "CHANGES  to home", "golf")
+
+	s = newShop(t, nil)
+	s.do("payouts delay 1h; host address home")
+	s.c.Play()
+	before := s.do("host address")
+	if after := s.do("host address home"); after != before || !strings.Contains(after, "CHANGES  to home") {
+		t.Errorf("a repeat changes %q to %q", before, after)
+	}
 }
 
 func TestOneOfflineSignatureEnrolsAFleetAndOneOrderChangesIt(t *testing.T) {
@@ -153,9 +192,9 @@ func TestAWithdrawalAboveThePaymentsKeysLimitStopsNobodysPay(t *testing.T) {
 	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "debit", "--limit", fmt.Sprint(limit))
 	expectOn(t, c, payoutsCommand(), 0, "", "delay", "1s")
 	for i, h := range c.Hosts {
-		if err := c.Client.Instruct(t.Context(), h.Signer, &pb.Instruction{Address: &h.Name, Withdrawal: new(uint64(i * 2 * limit))}); err != nil {
-			t.Fatal(err)
-		}
+		parts := c.AddressOf(h.Public(), h.Name)
+		parts.Withdrawal = new(uint64(i * 2 * limit))
+		noError(t, c.Client.Instruct(t.Context(), h.Signer, parts))
 	}
 	c.Play()
 	c.Play()
@@ -165,7 +204,7 @@ func TestAWithdrawalAboveThePaymentsKeysLimitStopsNobodysPay(t *testing.T) {
 	}
 	expectOn(t, c, payoutsCommand(), 0, "", "due", "--payments-key", keyFile, "--out", file)
 	expectOn(t, c, debitCommand(), 0, "2 debited", "--payments-key", keyFile, "--id", "day", "--csv", file, "--total", fmt.Sprint(limit))
-	if text, err := os.ReadFile(file); !strings.Contains(string(text), fmt.Sprintf(",%d,host-0", modest.GetEarnings())) {
+	if text, err := os.ReadFile(file); !strings.Contains(string(text), fmt.Sprintf(",%d,%s", modest.GetEarnings(), modest.GetPayee().GetAddress())) {
 		t.Errorf("host-0 has earned %d, and the file is %q (%v)", modest.GetEarnings(), text, err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/payout"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -49,7 +50,7 @@ func (r remains) checkEvidence(books *pb.Checkpoint) (string, error) {
 	return fmt.Sprintf("It has the debits of all %d receipts, and all %d orders named with --confirmed.\n", len(receipts), len(r.confirmed)), nil
 }
 
-// readReceipts returns the receipt at a path, or all in a folder and its subfolders. Only one with its ID beside it can be checked.
+// readReceipts returns the receipt at a path, or all in a folder and its subfolders. Only the file of a payout, or one with its ID beside it, can be checked.
 func readReceipts(path string) (receipts []operator.Receipt, _ error) {
 	top, err := filepath.EvalSymlinks(path)
 	if err != nil {
@@ -57,6 +58,11 @@ func readReceipts(path string) (receipts []operator.Receipt, _ error) {
 	}
 	err = filepath.WalkDir(top, func(file string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
+			return err
+		}
+		paid, err := payout.ReceiptIn(file)
+		if err != nil || paid.ID != "" {
+			receipts = append(receipts, paid)
 			return err
 		}
 		id, err := os.ReadFile(file + idSuffix)
@@ -75,7 +81,7 @@ func readReceipts(path string) (receipts []operator.Receipt, _ error) {
 		return nil
 	})
 	if err == nil && len(receipts) == 0 {
-		err = fmt.Errorf("%s has no receipt of a debit with its %s file beside it", path, idSuffix)
+		err = fmt.Errorf("%s has no receipt of a debit with its %s file beside it, and no file of `assay payouts run`", path, idSuffix)
 	}
 	return receipts, err
 }

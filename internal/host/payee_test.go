@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -12,7 +13,7 @@ import (
 
 func (r *record) instruct(host int, i *pb.Instruction) {
 	r.write(func() {
-		r.net.Order(&pb.Order{Id: "delay", PayoutDelayMs: uint64(protocol.MaxPayoutDelay.Milliseconds())})
+		r.net.Order(r.net.Delay(uint64(protocol.MaxPayoutDelay.Milliseconds())))
 		if err := r.net.Hosts[host].Instruct(i).Err; err != nil {
 			r.tb.Error(err)
 		}
@@ -27,13 +28,13 @@ func TestOneFaultyKeeperHidesNoNewAddressFromItsHost(t *testing.T) {
 		keepers.all[0].lie = altering(func(a *pb.WatchResponse) { a.Standing.Account.Payee = nil })
 		h := r.start(0, honest, keepers.install)
 		r.until(sealed)
-		r.instruct(0, &pb.Instruction{Address: new("thief")})
+		r.instruct(0, &pb.Instruction{Address: new(ledgertest.Tag("thief"))})
 		r.settle()
 		r.settle()
 		// An alert needs it at whatever moment the metrics are read.
 		for range 30 {
 			time.Sleep(10 * time.Second)
-			if h.Status().Account.GetPayee().GetNextAddress() != "thief" {
+			if h.Status().Account.GetPayee().GetNextAddress() != ledgertest.Tag("thief") {
 				t.Fatalf("the host does not show the address:\n%s", h.log.String())
 			}
 		}

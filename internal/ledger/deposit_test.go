@@ -92,9 +92,9 @@ func TestAnEmptiedAccountKeepsItsAddress(t *testing.T) {
 	b := newBazaar(t)
 	h := b.NewHost("customer")
 	b.credit(h.Public(), 100)
-	accept(t, h.Instruct(&pb.Instruction{Address: new("home"), Withdrawal: new(uint64(100))}))
+	accept(t, h.Instruct(&pb.Instruction{Address: new(homeTag), Withdrawal: new(uint64(100))}))
 	b.throughDelay(func() {})
-	accept(t, b.pay(h.Public(), "home", 100))
+	accept(t, b.pay(h.Public(), homeTag, 100))
 	b.Settle()
-	equal(t, "the address", b.AccountOf(h.Public()).GetPayee().GetAddress(), "home")
+	equal(t, "the address", b.AccountOf(h.Public()).GetPayee().GetAddress(), homeTag)
 }

@@ -115,8 +115,8 @@ func TestOneOrderChangesManyMachinesOrNone(t *testing.T) {
 
 func TestATakeoverEndsTheThiefsTokenAndAddressAtOnce(t *testing.T) {
 	g := newGuardedOwner(t)
-	accept(t, g.Order(&pb.Order{Id: "delay", PayoutDelayMs: payoutDelayMs}))
-	accept(t, g.Post(g.order(g.owner, &pb.OwnerOrder{Address: "thief", Withdrawal: new(uint64(1)), Token: ledgertest.Token("thief", 1, 1, math.MaxInt64)})))
+	accept(t, g.Order(g.Delay(payoutDelayMs)))
+	accept(t, g.Post(g.order(g.owner, &pb.OwnerOrder{Address: thiefsTag, Encrypted: ledgertest.Encrypted(1), Withdrawal: new(uint64(1)), Token: ledgertest.Token("thief", 1, 1, math.MaxInt64)})))
 	accept(t, g.Post(g.takeover()))
 	if a := g.AccountOf(g.owner.Public()); !proto.Equal(a.GetPayee(), &pb.Payee{LastCredit: ledgertest.Funds}) || len(a.GetTokens()) > 0 {
 		t.Errorf("the account is %v", a)

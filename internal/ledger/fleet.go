@@ -14,7 +14,7 @@ import (
 const changesAFee = 128
 
 func isFleetOrder(o *pb.OwnerOrder) bool {
-	return o.GetAddress() != "" || o.Withdrawal != nil || o.GetToken() != nil || len(o.GetChanges()) > 0
+	return o.GetAddress() != "" || o.GetEncrypted() != nil || o.Withdrawal != nil || o.GetToken() != nil || len(o.GetChanges()) > 0
 }
 
 func checkFleetOrderShape(o *pb.OwnerOrder) error {
@@ -36,7 +36,7 @@ func checkFleetOrderShape(o *pb.OwnerOrder) error {
 		}
 		last = c.GetMachine()
 	}
-	return cmp.Or(checkKey(o.GetOwner()), checkAnyAddress(o.GetAddress()))
+	return cmp.Or(checkKey(o.GetOwner()), checkAddressShape(o.GetAddress(), o.GetEncrypted()))
 }
 
 // verifyFleetOrder refuses a token's or a machine's key that cannot sign.
@@ -85,7 +85,7 @@ func (l *Ledger) carryOutForFleet(o *pb.OwnerOrder, owner *account, fee uint64) 
 	l.chargeOwner(owner, fee, nil)
 	owner.changePayee(func(p *pb.Payee) {
 		if o.GetAddress() != "" {
-			p.Address, p.NextAddress, p.NextWaitMs = o.GetAddress(), "", 0
+			setAddress(p, o.GetAddress(), o.GetEncrypted())
 		}
 		if o.Withdrawal != nil {
 			p.Withdrawal = min(o.GetWithdrawal(), maxSupply)
@@ -109,7 +109,7 @@ func (l *Ledger) carryOutForFleet(o *pb.OwnerOrder, owner *account, fee uint64) 
 func (a *account) forgetWishes() {
 	a.changeTies(func(t *ties) { t.tokens = nil })
 	a.changePayee(func(p *pb.Payee) {
-		p.Address, p.Withdrawal = "", 0
-		p.NextAddress, p.NextWaitMs = "", 0
+		setAddress(p, "", nil)
+		p.Withdrawal = 0
 	})
 }

@@ -16,15 +16,7 @@ func checkInstructionShape(i *pb.Instruction) error {
 	if hasPart := i != nil && (i.Address != nil || i.Withdrawal != nil); hasPart == i.GetClose() {
 		return malformed("an instruction either closes, or has an address, a withdrawal or both")
 	}
-	return cmp.Or(checkKey(i.GetHost()), checkAnyAddress(i.GetAddress()))
-}
-
-// checkAnyAddress lets an empty one pass.
-func checkAnyAddress(address string) error {
-	if address == "" {
-		return nil
-	}
-	return protocol.CheckAddress(address)
+	return cmp.Or(checkKey(i.GetHost()), checkAddressShape(i.GetAddress(), i.GetEncrypted()))
 }
 
 func (s *state) planInstruction(i *pb.Instruction) (change, error) {
@@ -33,7 +25,7 @@ func (s *state) planInstruction(i *pb.Instruction) (change, error) {
 	if bytes.Equal(hash, h.payee.GetLastInstruction()) || i.GetClose() && h.payee.GetClosed() {
 		return nil, nil
 	}
-	if err := cmp.Or(s.needEpoch(i.GetEpoch()), s.needLiveInstruction(i, h)); err != nil {
+	if err := cmp.Or(s.needEncrypted(i), s.needEpoch(i.GetEpoch()), s.needLiveInstruction(i, h)); err != nil {
 		return nil, err
 	}
 	switch follows := bytes.Equal(i.GetFollows(), h.payee.GetLastInstruction()); {
@@ -101,7 +93,7 @@ func (l *Ledger) closeAccount(a *account) {
 	l.remember(a)
 	a.changePayee(func(p *pb.Payee) {
 		p.Closed, p.Withdrawal = true, 0
-		p.NextAddress, p.NextWaitMs = "", 0
+		cancelChange(p)
 	})
 }
 
@@ -117,9 +109,9 @@ func (l *Ledger) instruct(a *account, i *pb.Instruction, hash []byte) {
 			switch {
 			case i.Address == nil:
 			case i.GetAddress() == "" || i.GetAddress() == p.GetAddress():
-				p.NextAddress, p.NextWaitMs = "", 0
+				cancelChange(p)
 			case i.GetAddress() != p.GetNextAddress():
-				p.NextAddress, p.NextWaitMs = i.GetAddress(), l.newWaitMs()
+				p.NextAddress, p.NextEncrypted, p.NextWaitMs = i.GetAddress(), i.GetEncrypted(), l.newWaitMs()
 			}
 		})
 	})

@@ -84,7 +84,7 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 	owner, hash := s.bank.of(o.GetOwner()), protocol.OwnerOrderHash(s.network, o)
 	// These come before the nonce: a reader that finds any effect of the order then finds its hash too.
 	refusal, notOwners := s.checkOwnersParts(o, owner), s.checkOwnersKey(owner, o.GetSigner(), o.GetRecovery())
-	dead := s.needLive(o, ownersSubjects(o)...)
+	dead, exposed := s.needLive(o, ownersSubjects(o)...), s.needEncrypted(o)
 	switch t := s.counted(owner); {
 	case owner == nil:
 		// Any key could fill the log with these. The credit that opens the account voids the order instead.
@@ -93,6 +93,8 @@ func (s *state) planOwnerOrder(o *pb.OwnerOrder) (change, error) {
 		return nil, t.checkRepeat(o.GetNonce(), hash)
 	case notOwners != nil:
 		return nil, notOwners
+	case exposed != nil:
+		return nil, exposed
 	case dead != nil:
 		return nil, whyRefused(dead, refusal)
 	case len(t.owner) > 0:

@@ -34,6 +34,14 @@ func (a *account) changePayee(edit func(*pb.Payee)) {
 	a.change(func(h *holding) { h.payee = editedPayee(h.payee, edit) })
 }
 
+// setAddress puts an address in force, and calls off any change.
+func setAddress(p *pb.Payee, address string, encrypted *pb.EncryptedAddress) {
+	p.Address, p.Encrypted = address, encrypted
+	cancelChange(p)
+}
+
+func cancelChange(p *pb.Payee) { p.NextAddress, p.NextEncrypted, p.NextWaitMs = "", nil, 0 }
+
 // PayoutDelayMs returns how long a host's new address waits, and a credit is held.
 func (v *View) PayoutDelayMs() uint64 { return v.payoutDelayMs }
 
@@ -98,7 +106,7 @@ func (s *state) countWaits(next *pb.Account) {
 		p.Held = slices.DeleteFunc(p.Held, func(held *pb.Held) bool { return held.GetWaitMs() == 0 })
 		p.NextWaitMs = left(p.GetNextWaitMs())
 		if p.GetNextAddress() != "" && p.GetNextWaitMs() == 0 { // guard: address-waits
-			p.Address, p.NextAddress = p.GetNextAddress(), ""
+			setAddress(p, p.GetNextAddress(), p.GetNextEncrypted())
 		}
 	})
 }
@@ -140,5 +148,5 @@ func checkPayee(a *pb.Account) error {
 	if p != nil && len(a.GetOwner()) > 0 || len(p.GetHeld()) > maxHeld || p.GetWithdrawal() > maxSupply {
 		return malformed("key %x is a machine with a payee, or has too many held credits or too large a withdrawal", a.GetKey())
 	}
-	return cmp.Or(checkAnyAddress(p.GetAddress()), checkAnyAddress(p.GetNextAddress()))
+	return cmp.Or(checkAddressShape(p.GetAddress(), p.GetEncrypted()), checkAddressShape(p.GetNextAddress(), p.GetNextEncrypted()))
 }

@@ -24,7 +24,7 @@ type bazaar struct {
 
 func newBazaar(t *testing.T) *bazaar {
 	b := &bazaar{Net: ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score, score}}), t: t}
-	accept(t, b.order(&pb.Order{PayoutDelayMs: payoutDelayMs}))
+	accept(t, b.order(b.Delay(payoutDelayMs)))
 	b.Settle()
 	return b
 }
@@ -64,9 +64,9 @@ func (b *bazaar) throughDelay(check func()) {
 // homed returns a host whose address "home" is in force.
 func (b *bazaar) homed() *ledgertest.Host {
 	h := b.Hosts[0]
-	accept(b.t, h.Instruct(&pb.Instruction{Address: new("home")}))
+	accept(b.t, h.Instruct(&pb.Instruction{Address: new(homeTag)}))
 	b.throughDelay(func() { playHonestly(b.t, b.Net, b.Hosts) })
-	equal(b.t, "the address", b.AccountOf(h.Public()).GetPayee().GetAddress(), "home")
+	equal(b.t, "the address", b.AccountOf(h.Public()).GetPayee().GetAddress(), homeTag)
 	return h
 }
 
@@ -74,7 +74,7 @@ func TestAnAddressGetsNothingBeforeTheDelayEvenIfItIsTheFirst(t *testing.T) {
 	b := newBazaar(t)
 	h := b.Hosts[0]
 	b.RunTo(b.Now + 50_000)
-	for _, address := range []string{"first", "second"} {
+	for _, address := range []string{ledgertest.Tag("first"), ledgertest.Tag("second")} {
 		accept(t, h.Instruct(&pb.Instruction{Address: &address, Withdrawal: new(uint64(500))}))
 		b.throughDelay(func() {
 			equal(t, "the address that the host is shown", b.Open().Standing(h.Public()).GetAccount().GetPayee().GetNextAddress(), address)
@@ -89,7 +89,7 @@ func TestAnAddressGetsNothingBeforeTheDelayEvenIfItIsTheFirst(t *testing.T) {
 func TestAnOutageDoesNotUseTheDelayUp(t *testing.T) {
 	b := newBazaar(t)
 	h := b.Hosts[0]
-	accept(t, h.Instruct(&pb.Instruction{Address: new("thief")}))
+	accept(t, h.Instruct(&pb.Instruction{Address: new(thiefsTag)}))
 	b.credit(h.Public(), 7)
 	b.Outage((24 * time.Hour).Milliseconds())
 	b.Settle()
@@ -104,16 +104,16 @@ func TestAHostStopsAThiefWhoHasUsedUpItsInstructions(t *testing.T) {
 	h := b.homed()
 	closing := h.InstructionCommand(&pb.Instruction{Close: true})
 	for i := range protocol.MaxInstructions {
-		accept(t, h.Instruct(&pb.Instruction{Address: new(fmt.Sprint("thief-", i))}))
+		accept(t, h.Instruct(&pb.Instruction{Address: new(ledgertest.Tag(fmt.Sprint("thief-", i)))}))
 	}
 	wantRefusal(t, h.Instruct(&pb.Instruction{Address: new("")}), pb.Reason_REASON_LIMIT)
 	accept(t, b.Post(closing))
 	b.throughDelay(func() {
-		wantRefusal(t, h.Instruct(&pb.Instruction{Address: new("thief")}), pb.Reason_REASON_CONFLICT)
+		wantRefusal(t, h.Instruct(&pb.Instruction{Address: new(thiefsTag)}), pb.Reason_REASON_CONFLICT)
 		wantRefusal(t, h.Instruct(&pb.Instruction{Withdrawal: new(uint64)}), pb.Reason_REASON_CONFLICT)
 	})
 	wantRefusal(t, b.pay(h.Public(), "thief-7", 1), pb.Reason_REASON_UNFUNDED)
-	accept(t, b.pay(h.Public(), "home", b.AccountOf(h.Public()).GetBalance()))
+	accept(t, b.pay(h.Public(), homeTag, b.AccountOf(h.Public()).GetBalance()))
 }
 
 func TestAWithdrawalIsServedOnceHoweverItIsReplayedOrListed(t *testing.T) {
@@ -123,10 +123,10 @@ func TestAWithdrawalIsServedOnceHoweverItIsReplayedOrListed(t *testing.T) {
 	accept(t, b.Post(request))
 	due := b.AccountOf(h.Public()).GetEarnings() + 900
 	b.wantDue(h.Public(), due)
-	row := &pb.Transfer{Host: h.Public(), Debit: due - 100, Address: "home"}
-	twice := b.order(&pb.Order{SkipShort: true, Transfers: []*pb.Transfer{row, {Host: h.Public(), Debit: 101, Address: "home"}}})
+	row := &pb.Transfer{Host: h.Public(), Debit: due - 100, Address: homeTag}
+	twice := b.order(&pb.Order{SkipShort: true, Transfers: []*pb.Transfer{row, {Host: h.Public(), Debit: 101, Address: homeTag}}})
 	equal(t, "the rows left out", fmt.Sprint(twice.Short), "[1]")
-	accept(t, b.pay(h.Public(), "home", 100))
+	accept(t, b.pay(h.Public(), homeTag, 100))
 	for range 2 {
 		if again := b.Post(request); again.Err != nil || again.Changes {
 			t.Errorf("a repeat gives %+v", again)
@@ -144,7 +144,7 @@ func TestAWithdrawalIsServedOnceHoweverItIsReplayedOrListed(t *testing.T) {
 func TestAnInstructionIsNotReplayedOnAnAccountThatIsOpenedAgain(t *testing.T) {
 	b := newBazaar(t)
 	h := b.NewHost("stranger")
-	wantRefusal(t, h.Instruct(&pb.Instruction{Address: new("early")}), pb.Reason_REASON_UNFUNDED)
+	wantRefusal(t, h.Instruct(&pb.Instruction{Address: new(ledgertest.Tag("early"))}), pb.Reason_REASON_UNFUNDED)
 	b.credit(h.Public(), 50)
 	first := h.InstructionCommand(&pb.Instruction{Withdrawal: new(uint64(50))})
 	accept(t, b.Post(first))
@@ -161,12 +161,12 @@ func TestACreditPaysNeitherFeesNorBondsWhileItsRewardsAreCashed(t *testing.T) {
 	b := newBazaar(t)
 	h := b.NewHost("mule")
 	b.credit(h.Public(), 1)
-	accept(t, h.Instruct(&pb.Instruction{Address: new("mule"), Withdrawal: new(uint64(2 * credit))}))
+	accept(t, h.Instruct(&pb.Instruction{Address: new(ledgertest.Tag("mule")), Withdrawal: new(uint64(2 * credit))}))
 	b.throughDelay(func() {})
 	b.credit(h.Public(), credit)
 	b.throughDelay(func() {
 		if due := protocol.Due(b.AccountOf(h.Public())); due > 0 {
-			accept(t, b.pay(h.Public(), "mule", due))
+			accept(t, b.pay(h.Public(), ledgertest.Tag("mule"), due))
 		}
 		b.wantDue(h.Public(), 0)
 		wantRefusal(t, b.order(&pb.Order{Earnings: true, Transfers: []*pb.Transfer{{Host: h.Public(), Debit: 1}}}), pb.Reason_REASON_UNFUNDED)
@@ -200,11 +200,11 @@ func TestACreditIsHeldHoweverItPassesThroughAnOwner(t *testing.T) {
 			adoption := o.Adoption(machine, 0)
 			adoption.Name = "acme/1"
 			accept(t, o.Give(adoption))
-			accept(t, o.Give(&pb.OwnerOrder{Address: "acme", Withdrawal: new(uint64(own + credit))}))
+			accept(t, o.Give(&pb.OwnerOrder{Address: ledgertest.Tag("acme"), Withdrawal: new(uint64(own + credit))}))
 			b.throughDelay(func() { b.wantDue(o.Public(), 0) })
 			launder(b, o, machine.Public())
-			b.throughDelay(func() { wantRefusal(t, b.pay(o.Public(), "acme", own), pb.Reason_REASON_UNFUNDED) })
-			accept(t, b.pay(o.Public(), "acme", credit))
+			b.throughDelay(func() { wantRefusal(t, b.pay(o.Public(), ledgertest.Tag("acme"), own), pb.Reason_REASON_UNFUNDED) })
+			accept(t, b.pay(o.Public(), ledgertest.Tag("acme"), credit))
 		})
 	}
 }
@@ -250,32 +250,33 @@ func TestAFrozenAccountIsNotPaidOrAdoptedAndNoOldOrderThawsIt(t *testing.T) {
 func TestAHostsKeyCannotSetAnAddressAsAnOwnerOrAMachine(t *testing.T) {
 	b := newBazaar(t)
 	unmarked := b.NewOwner("a funded host", 100_000)
-	wantRefusal(t, unmarked.Give(&pb.OwnerOrder{Address: "thief"}), pb.Reason_REASON_WRONG_KEY)
+	wantRefusal(t, unmarked.Give(&pb.OwnerOrder{Address: thiefsTag}), pb.Reason_REASON_WRONG_KEY)
 
 	marked, asHost := b.NewMarkedOwner("acme", ledgertest.Funds), b.NewHost("")
 	asHost.Signer = marked.Signer
 	accept(t, asHost.Claim(score, score))
-	wantRefusal(t, marked.Give(&pb.OwnerOrder{Address: "thief"}), pb.Reason_REASON_WRONG_KEY)
+	wantRefusal(t, marked.Give(&pb.OwnerOrder{Address: thiefsTag}), pb.Reason_REASON_WRONG_KEY)
 
 	machine := b.NewHost("machine")
 	accept(t, unmarked.Give(unmarked.Adoption(machine, 10)))
-	wantRefusal(t, machine.Instruct(&pb.Instruction{Address: new("thief")}), pb.Reason_REASON_WRONG_KEY)
+	wantRefusal(t, machine.Instruct(&pb.Instruction{Address: new(thiefsTag)}), pb.Reason_REASON_WRONG_KEY)
 	wantRefusal(t, machine.Instruct(&pb.Instruction{Close: true}), pb.Reason_REASON_WRONG_KEY)
 }
 
 func TestBadInstructionsAndPayoutsAreRefused(t *testing.T) {
 	plain := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
-	wantRefusal(t, plain.Hosts[0].Instruct(&pb.Instruction{Address: new("home")}), pb.Reason_REASON_LIMIT)
+	accept(t, plain.Order(&pb.Order{Id: "key", AddressKey: ledgertest.AddressKey(1)}))
+	wantRefusal(t, plain.Hosts[0].Instruct(&pb.Instruction{Address: new(homeTag)}), pb.Reason_REASON_LIMIT)
 
 	b := newBazaar(t)
 	h := b.Hosts[0]
 	for _, i := range []*pb.Instruction{{}, {Close: true, Withdrawal: new(uint64)}, {Address: new("a,b")}, {Address: new("=1")}, {Address: new("a\n")}} {
 		wantRefusal(t, h.Instruct(i), pb.Reason_REASON_MALFORMED)
 	}
-	forged := h.InstructionCommand(&pb.Instruction{Address: new("home")})
-	forged.GetInstruction().Address = new("thief")
+	forged := h.InstructionCommand(&pb.Instruction{Address: new(homeTag)})
+	forged.GetInstruction().Address = new(thiefsTag)
 	wantRefusal(t, b.Post(forged), pb.Reason_REASON_BAD_SIGNATURE)
-	creditAndPay := []*pb.Transfer{{Host: h.Public(), Credit: 5}, {Host: h.Public(), Debit: 5, Address: "home"}}
+	creditAndPay := []*pb.Transfer{{Host: h.Public(), Credit: 5}, {Host: h.Public(), Debit: 5, Address: homeTag}}
 	wantRefusal(t, b.order(&pb.Order{Transfers: creditAndPay}), pb.Reason_REASON_MALFORMED)
 }
 
@@ -283,13 +284,13 @@ func TestAClosedAccountStaysClosedOnceItIsEmpty(t *testing.T) {
 	b := newBazaar(t)
 	h := b.NewHost("stranger")
 	b.credit(h.Public(), 50)
-	accept(t, h.Instruct(&pb.Instruction{Address: new("home")}))
+	accept(t, h.Instruct(&pb.Instruction{Address: new(homeTag)}))
 	b.throughDelay(func() {})
 	accept(t, h.Instruct(&pb.Instruction{Close: true}))
-	accept(t, b.pay(h.Public(), "home", 50))
+	accept(t, b.pay(h.Public(), homeTag, 50))
 	b.Settle()
 	b.credit(h.Public(), 50)
-	wantRefusal(t, h.Instruct(&pb.Instruction{Address: new("thief")}), pb.Reason_REASON_CONFLICT)
+	wantRefusal(t, h.Instruct(&pb.Instruction{Address: new(thiefsTag)}), pb.Reason_REASON_CONFLICT)
 	b.throughDelay(func() {})
-	accept(t, b.pay(h.Public(), "home", 50))
+	accept(t, b.pay(h.Public(), homeTag, 50))
 }

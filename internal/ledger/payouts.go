@@ -28,6 +28,9 @@ func checkPayoutsShape(o *pb.Order) error {
 			return err
 		}
 	}
+	if err := checkAddressKeyShape(o.GetAddressKey()); err != nil {
+		return err
+	}
 	keys := slices.Concat(o.GetFreeze(), o.GetThaw())
 	switch longest := uint64(protocol.MaxPayoutDelay.Milliseconds()); {
 	case o.GetPayoutDelayMs() > longest:
@@ -61,6 +64,9 @@ func (l *Ledger) governPayouts(o *pb.Order) {
 			l.delayedIn = l.index
 		}
 		l.payoutDelayMs = o.GetPayoutDelayMs()
+	}
+	if key := o.GetAddressKey(); key != nil {
+		l.addressKeys = append(slices.Clip(l.addressKeys), key)
 	}
 	l.setFrozen(o.GetFreeze(), true)
 	l.setFrozen(o.GetThaw(), false)

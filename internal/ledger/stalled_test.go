@@ -94,8 +94,9 @@ func TestARefusedInstructionNeverCounts(t *testing.T) {
 	n := smallNet(t)
 	h, stranger := n.Hosts[0], n.NewHost("new")
 	address := func(text string) *pb.Instruction { return &pb.Instruction{Address: &text} }
-	undelayed := h.InstructionCommand(address("home"))
-	undated := &pb.Command{Kind: &pb.Command_Instruction{Instruction: h.Instruction(&pb.Instruction{Epoch: n.Open().Number(), Address: new("old")})}}
+	accept(t, n.Order(&pb.Order{Id: "key", AddressKey: ledgertest.AddressKey(1)}))
+	undelayed := h.InstructionCommand(address(homeTag))
+	undated := &pb.Command{Kind: &pb.Command_Instruction{Instruction: h.Instruction(&pb.Instruction{Epoch: n.Open().Number(), Address: new(ledgertest.Tag("old")), Encrypted: ledgertest.Encrypted(1)})}}
 	wantRefusal(t, n.Post(undelayed), pb.Reason_REASON_LIMIT)
 	wantRefusal(t, n.Post(undated), pb.Reason_REASON_LIMIT)
 	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{PayoutDelayMs: payoutDelayMs})))
@@ -104,15 +105,15 @@ func TestARefusedInstructionNeverCounts(t *testing.T) {
 
 	unfunded := stranger.InstructionCommand(&pb.Instruction{Close: true})
 	wantRefusal(t, n.Post(unfunded), pb.Reason_REASON_UNFUNDED)
-	first, second := h.InstructionCommand(address("home")), h.InstructionCommand(address("away"))
+	first, second := h.InstructionCommand(address(homeTag)), h.InstructionCommand(address(ledgertest.Tag("away")))
 	credit(t, n, stranger.Public(), 5)
 	wantRefusal(t, n.Log(unfunded)[0], conflict)
-	accept(t, stranger.Instruct(address("home")))
+	accept(t, stranger.Instruct(address(homeTag)))
 
 	second.GetInstruction().Follows = protocol.InstructionID(h.Network, first.GetInstruction())
 	h.Instruction(second.GetInstruction())
 	wantRefusal(t, n.Post(second), conflict)
-	repeat, closing := h.InstructionCommand(address("home")), h.InstructionCommand(&pb.Instruction{Close: true})
+	repeat, closing := h.InstructionCommand(address(homeTag)), h.InstructionCommand(&pb.Instruction{Close: true})
 	accept(t, n.Post(first))
 	accept(t, n.Post(repeat))
 	wantRefusal(t, n.Log(second)[0], conflict)
@@ -122,11 +123,11 @@ func TestARefusedInstructionNeverCounts(t *testing.T) {
 // undatedInstructions returns a network that takes them, and a maker of one host's, each of which follows another or none.
 func undatedInstructions(t *testing.T) (*ledgertest.Net, func(address string, follows *pb.Command) *pb.Command) {
 	n := smallNet(t)
-	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{PayoutDelayMs: payoutDelayMs})))
+	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{PayoutDelayMs: payoutDelayMs, AddressKey: ledgertest.AddressKey(1)})))
 	n.Settle()
 	h := n.Hosts[0]
 	return n, func(address string, follows *pb.Command) *pb.Command {
-		i := &pb.Instruction{Epoch: n.Open().Number(), Address: &address}
+		i := &pb.Instruction{Epoch: n.Open().Number(), Address: new(ledgertest.Tag(address)), Encrypted: ledgertest.Encrypted(1)}
 		if follows != nil {
 			i.Follows = protocol.InstructionID(h.Network, follows.GetInstruction())
 		}
@@ -153,7 +154,7 @@ func TestRefusedUndatedInstructionsNeitherFillTheLogNorKeepDatedOnesOut(t *testi
 		last = undated(fmt.Sprint("away-", try), first)
 		equal(t, fmt.Sprint("refusal ", try, " is logged"), n.Post(last).NeedsEntry(), try < 16)
 	}
-	accept(t, n.Hosts[0].Instruct(&pb.Instruction{Address: new("home")}))
+	accept(t, n.Hosts[0].Instruct(&pb.Instruction{Address: new(homeTag)}))
 	wantRefusal(t, n.Log(last)[0], overLimit)
 	accept(t, n.Post(&pb.Command{Kind: &pb.Command_Instruction{Instruction: n.Hosts[0].Instruction(&pb.Instruction{Epoch: 2, Close: true})}}))
 }

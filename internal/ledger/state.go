@@ -61,6 +61,8 @@ type state struct {
 	readiness  readiness
 	// payoutDelayMs is 0 in a network that takes no addresses.
 	payoutDelayMs uint64
+	// addressKeys is replaced whole.
+	addressKeys []*pb.AddressKey
 	// delayedIn is the entry of this epoch that gave the network its first payout delay, or 0.
 	delayedIn uint64
 	// rekeyed is set once any host's signer has been replaced in this epoch.
@@ -94,7 +96,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 		return err
 	}
 	l.index, l.now = from.GetIndex(), from.GetStamp()
-	l.payoutDelayMs = from.GetPayoutDelayMs()
+	l.payoutDelayMs, l.addressKeys = from.GetPayoutDelayMs(), from.GetAddressKeys()
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.nextRoster, l.backups = from.GetNextRoster(), backupsOf(from)

@@ -17,7 +17,7 @@ func TestALowerDelayCutsEveryWaitToItselfAndNoFurther(t *testing.T) {
 	earnings := b.AccountOf(h.Public()).GetEarnings()
 	accept(t, b.order(&pb.Order{PayoutDelayMs: uint64(protocol.MaxPayoutDelay.Milliseconds())}))
 	b.credit(h.Public(), planted)
-	accept(t, h.Instruct(&pb.Instruction{Address: new("moved")}))
+	accept(t, h.Instruct(&pb.Instruction{Address: new(ledgertest.Tag("moved"))}))
 	b.Settle()
 
 	b.RunTo(b.Now + 50_000)
@@ -27,10 +27,10 @@ func TestALowerDelayCutsEveryWaitToItselfAndNoFurther(t *testing.T) {
 	accept(t, b.Post(orderBy(b.Net, clerk, &pb.Order{Deposit: true, Transfers: []*pb.Transfer{{Host: h.Public(), Debit: planted}}})))
 	b.throughDelay(func() {
 		b.wantDue(h.Public(), 0)
-		equal(t, "the address", b.AccountOf(h.Public()).GetPayee().GetAddress(), "home")
+		equal(t, "the address", b.AccountOf(h.Public()).GetPayee().GetAddress(), homeTag)
 	})
 	b.wantDue(h.Public(), earnings)
-	accept(t, b.pay(h.Public(), "moved", earnings))
+	accept(t, b.pay(h.Public(), ledgertest.Tag("moved"), earnings))
 }
 
 func TestNoGrantedKeyShortensAHold(t *testing.T) {
@@ -53,7 +53,7 @@ func TestNoGrantedKeyShortensAHold(t *testing.T) {
 func TestTheFirstEpochTakesNothingOffInheritedWaits(t *testing.T) {
 	b := &bazaar{Net: ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}}), t: t}
 	b.Genesis.PayoutDelayMs = payoutDelayMs
-	b.Genesis.GetAccounts()[0].Payee = &pb.Payee{NextAddress: "thief", NextWaitMs: payoutDelayMs, Held: []*pb.Held{{Amount: 7, WaitMs: payoutDelayMs}}}
+	b.Genesis.GetAccounts()[0].Payee = &pb.Payee{NextAddress: thiefsTag, NextWaitMs: payoutDelayMs, Held: []*pb.Held{{Amount: 7, WaitMs: payoutDelayMs}}}
 	b.Start("refounded")
 	b.Settle()
 	payee := b.AccountOf(b.Hosts[0].Public()).GetPayee()

@@ -36,8 +36,9 @@ type Start struct {
 	orders []*pb.PastOrder
 	// formerGrants has what keys spent in the last network.
 	formerGrants []*pb.Grant
-	// payoutDelayMs is the last network's.
+	// payoutDelayMs and addressKeys are the last network's.
 	payoutDelayMs uint64
+	addressKeys   []*pb.AddressKey
 	// unbonded has the keys that the last network held no bond of. They get none, though they may have weight.
 	unbonded map[string]bool
 	// rules is the version to begin under, or 0 for the newest.
@@ -90,7 +91,7 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(last.GetTableOrigin()), unbonded: map[string]bool{}}
 	s.rules = max(last.GetVersion(), protocol.Version5)
 	s.classes = last.GetClasses()
-	s.payoutDelayMs = last.GetPayoutDelayMs()
+	s.payoutDelayMs, s.addressKeys = last.GetPayoutDelayMs(), last.GetAddressKeys()
 	if s.rules >= protocol.Version6 {
 		s.formerGrants = ledger.FormerGrants(slices.Concat(last.GetGrants(), last.GetFormerGrants()), nil)
 	}
@@ -156,7 +157,7 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 		}
 	}
 	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
-	genesis.PayoutDelayMs, genesis.FormerGrants = s.payoutDelayMs, s.formerGrants
+	genesis.PayoutDelayMs, genesis.AddressKeys, genesis.FormerGrants = s.payoutDelayMs, s.addressKeys, s.formerGrants
 	genesis.Version = cmp.Or(s.rules, protocol.Version)
 	if s.Backup != 0 && genesis.GetVersion() >= protocol.Version7 {
 		genesis.ListedBackups = []*pb.ListedBackup{{Id: s.Backup}}

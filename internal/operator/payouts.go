@@ -9,23 +9,43 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 // Earnings returns the earnings that can be paid now, in order of key. An amount may be 0.
-func Earnings(ctx context.Context, c *client.Client) (rows []weights.Amount, _ error) {
+func Earnings(ctx context.Context, c *client.Client) ([]weights.Amount, error) {
 	accounts, err := Earners(ctx, c)
+	return earningsOf(accounts), err
+}
+
+func earningsOf(accounts []*pb.Account) (rows []weights.Amount) {
 	for _, a := range accounts {
 		rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: protocol.Payable(a), Earnings: true})
 	}
-	return rows, err
+	return rows
+}
+
+// PayableEarnings is Earnings, but also says what must wait.
+func PayableEarnings(ctx context.Context, c *client.Client, least uint64) (Payable, error) {
+	accounts, err := Earners(ctx, c)
+	p := payableOf(earningsOf(accounts), least)
+	for _, a := range accounts {
+		p.NotCleared.add(a.GetEarnings() - protocol.Payable(a))
+	}
+	return p, err
 }
 
 // Payable is what a payout can pay now, and what it must leave for later.
 type Payable struct {
 	// Rows are in order of key. None has the amount 0.
 	Rows []weights.Amount
+	// Addresses has, by key, what each row's address stands for, if the payer's key has read them.
+	Addresses map[string]string
+	// Unreadable is due at addresses that the payer's key cannot read.
+	Unreadable Withheld
 	// Small is under the least amount that is paid, and OverLimit is more than the paying key may still debit.
 	Small, OverLimit Withheld
 	// NoAddress is owed to accounts that have none in force. NotCleared is frozen, locked or behind a held credit.
@@ -45,8 +65,8 @@ func (w *Withheld) add(amount uint64) {
 	}
 }
 
-// PayableOf returns the rows that have at least some amount.
-func PayableOf(rows []weights.Amount, least uint64) (p Payable) {
+// payableOf returns the rows that have at least some amount.
+func payableOf(rows []weights.Amount, least uint64) (p Payable) {
 	for _, row := range rows {
 		if row.Amount < max(least, 1) {
 			p.Small.add(row.Amount)
@@ -58,20 +78,23 @@ func PayableOf(rows []weights.Amount, least uint64) (p Payable) {
 }
 
 // Payouts returns what is due at each account's address. In a network that takes no addresses, it returns the Earnings.
-func Payouts(ctx context.Context, c *client.Client, least uint64) (Payable, error) {
+// With the payer's ring, it also reads the addresses, and leaves out those that it cannot.
+func Payouts(ctx context.Context, c *client.Client, least uint64, ring *address.Ring) (Payable, error) {
 	listed, err := c.AllAccounts(ctx, &pb.ListAccountsRequest{WithAddress: true})
 	if err != nil {
 		return Payable{}, err
 	}
 	if listed.GetPayoutDelayMs() == 0 {
-		rows, err := Earnings(ctx, c)
-		return PayableOf(rows, least), err
+		return PayableEarnings(ctx, c, least)
 	}
 	var rows []weights.Amount
 	for _, a := range listed.GetAccounts() {
 		rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: protocol.Due(a), Address: a.GetPayee().GetAddress()})
 	}
-	p := PayableOf(rows, least)
+	p := payableOf(rows, least)
+	if ring != nil {
+		p.readAddresses(ring, listed.GetAccounts())
+	}
 	for _, a := range listed.GetAccounts() {
 		if owed := protocol.Owed(a); a.GetPayee().GetAddress() != "" {
 			p.NotCleared.add(owed - min(owed, protocol.Due(a)))
@@ -82,6 +105,33 @@ func Payouts(ctx context.Context, c *client.Client, least uint64) (Payable, erro
 		p.NoAddress.add(protocol.Owed(a))
 	}
 	return p, err
+}
+
+func (p *Payable) readAddresses(ring *address.Ring, accounts []*pb.Account) {
+	p.Addresses = ReadAddresses(ring, slices.DeleteFunc(slices.Clone(accounts), func(a *pb.Account) bool { return protocol.Due(a) == 0 }))
+	isUnreadable := func(row weights.Amount) bool { return p.Addresses[string(row.Key)] == "" }
+	for _, row := range p.Rows {
+		if isUnreadable(row) {
+			p.Unreadable.add(row.Amount)
+		}
+	}
+	p.Rows = slices.DeleteFunc(p.Rows, isUnreadable)
+}
+
+// ReadAddresses returns, by key, each account's address in force. It is empty if the ring cannot read it.
+func ReadAddresses(ring *address.Ring, accounts []*pb.Account) map[string]string {
+	const accountsAWorker = 256
+	texts := make([]string, len(accounts))
+	parallel.Runs(len(accounts), accountsAWorker, func(from, to int) {
+		for i := from; i < to; i++ {
+			texts[i], _ = ring.Read(accounts[i])
+		}
+	})
+	byKey := make(map[string]string, len(accounts))
+	for i, a := range accounts {
+		byKey[string(a.GetKey())] = texts[i]
+	}
+	return byKey
 }
 
 // FitLimit cuts a payout to what a key may still debit. It refuses a key that may not debit.
@@ -121,9 +171,9 @@ func (p *Payable) cutTo(left, least uint64) {
 	p.Rows = slices.DeleteFunc(p.Rows, func(row weights.Amount) bool { return row.Amount == 0 })
 }
 
-// SetPayoutDelay sets how long hosts' new addresses wait, and credits are held. Waits that have begun stay as they are.
-func (o Operator) SetPayoutDelay(ctx context.Context, delay time.Duration) error {
-	return o.giveNow(ctx, &pb.Order{PayoutDelayMs: uint64(delay.Milliseconds())})
+// SetPayoutDelay sets how long hosts' new addresses wait, and credits are held. The same order brings an address key, unless that is nil.
+func (o Operator) SetPayoutDelay(ctx context.Context, delay time.Duration, key *pb.AddressKey) error {
+	return o.giveNow(ctx, &pb.Order{PayoutDelayMs: uint64(delay.Milliseconds()), AddressKey: key})
 }
 
 // SetFrozen stops the payouts of some accounts, given by name or key, or lets them go on.

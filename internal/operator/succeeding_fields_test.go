@@ -39,6 +39,7 @@ func fullBooks() *pb.Checkpoint {
 		Version: protocol.Version, Epoch: 9, Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("main"), PayoutDelayMs: 3,
 		Classes:      []*pb.Class{{Name: "gpu", Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("gpu")}},
 		Orders:       []*pb.PastOrder{{Id: "a", ContentHash: key("a"), Epoch: 4, Short: []uint32{1}, CouldNotDebit: true, Role: "debit"}},
+		AddressKeys:  []*pb.AddressKey{ledgertest.AddressKey(1)},
 		FormerGrants: []*pb.Grant{{Key: key("revoked"), Spent: []*pb.Spending{{Hour: 1, Amount: 2, LastAt: 3}}}},
 		Accounts: slices.SortedFunc(slices.Values([]*pb.Account{{
 			Key: key("machine"), Name: "machine", Balance: 1, Bond: 2, Weight: 3, Earnings: 4, Class: "gpu",
@@ -48,7 +49,8 @@ func fullBooks() *pb.Checkpoint {
 			Recovery: &pb.Recovery{Key: &pb.RecoveryKey{Key: key("recovery"), DelayMs: 3_600_000}},
 			Tokens:   []*pb.Token{{Key: key("token"), Machines: 1, Allowance: 2, Until: 3}},
 			Payee: &pb.Payee{
-				Address: "a", NextAddress: "b", NextWaitMs: 1, Withdrawal: 2, Held: []*pb.Held{{Amount: 3, WaitMs: 4}},
+				Address: ledgertest.Tag("a"), Encrypted: ledgertest.Encrypted(1), NextAddress: ledgertest.Tag("b"), NextEncrypted: ledgertest.Encrypted(1),
+				NextWaitMs: 1, Withdrawal: 2, Held: []*pb.Held{{Amount: 3, WaitMs: 4}},
 				Closed: true, Frozen: true, LastInstruction: key("instruction"), LastCredit: 5,
 			},
 		}}), func(a, b *pb.Account) int { return slices.Compare(a.GetKey(), b.GetKey()) }),

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -23,6 +24,12 @@ func (d Drafter) Fleet() *pb.OwnerOrder { return d.about(nil) }
 
 // Owner returns the account from which orders are drafted.
 func (d Drafter) Owner() *pb.Account { return d.owner }
+
+// Client returns the one that reads the record.
+func (d Drafter) Client() *client.Client { return d.client }
+
+// Who returns the owner's name or key, as it was given.
+func (d Drafter) Who() string { return d.who }
 
 // Settings returns the record as orders are drafted from it.
 func (d Drafter) Settings() *pb.GetSettingsResponse { return d.now }
@@ -103,11 +110,11 @@ func DescribeToken(t *pb.Token) string {
 		t.GetMachines(), t.GetAllowance(), time.UnixMilli(int64(t.GetUntil())).UTC().Format(time.RFC3339))
 }
 
-func describeFleetOrder(order *pb.OwnerOrder) string {
+func describeFleetOrder(order *pb.OwnerOrder, paidAt string) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "This is order %d.\n", order.GetNonce())
 	if order.GetAddress() != "" {
-		fmt.Fprintf(&text, "It has all payouts go to %q, at once.\n", order.GetAddress())
+		fmt.Fprintf(&text, "It has all payouts go to %q, at once.\n", paidAt)
 	}
 	if order.Withdrawal != nil {
 		fmt.Fprintf(&text, "It asks to withdraw %d, beside the earnings.\n", order.GetWithdrawal())

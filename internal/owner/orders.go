@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -10,12 +11,14 @@ import (
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 // Drafter makes an owner's next order from the record. It needs no secret, so the order can be signed offline.
 // Making the same draft again after its order was carried out gives one that changes nothing more.
 type Drafter struct {
 	client *client.Client
+	who    string
 	owner  *pb.Account
 	now    *pb.GetSettingsResponse
 }
@@ -27,7 +30,7 @@ func NewDrafter(ctx context.Context, c *client.Client, who string) (Drafter, err
 		return Drafter{}, err
 	}
 	now, err := c.GetSettings(ctx, new(pb.GetSettingsRequest))
-	return Drafter{c, account, now}, err
+	return Drafter{c, who, account, now}, err
 }
 
 // Recovery returns the owner's.
@@ -172,13 +175,22 @@ func holdsItsAllowance(machine *pb.Account) bool {
 }
 
 // Describe says in sentences all that an order does, for whoever is about to sign it.
-func Describe(order *pb.OwnerOrder) string {
+// It fails if the signer's key cannot read the order's address.
+func Describe(order *pb.OwnerOrder, signer ed25519.PrivateKey) (string, error) {
 	if order.GetRecovery() != nil {
-		return describeStep(order)
+		return describeStep(order), nil
 	}
-	if len(order.GetMachine()) == 0 {
-		return describeFleetOrder(order)
+	if len(order.GetMachine()) > 0 {
+		return describeMachineOrder(order), nil
 	}
+	paidAt, err := address.ReadOwn(signer, order.GetOwner(), order.GetAddress(), order.GetEncrypted())
+	if err != nil {
+		return "", fmt.Errorf("do not sign this order: %w", err)
+	}
+	return describeFleetOrder(order, paidAt), nil
+}
+
+func describeMachineOrder(order *pb.OwnerOrder) string {
 	text := fmt.Sprintf("Order %d is about machine %x.\n", order.GetNonce(), order.GetMachine())
 	if order.GetConsent() != nil {
 		text += "It adopts the machine for good.\n"

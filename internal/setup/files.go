@@ -39,6 +39,9 @@ func (l Layout) AuthorityKey() string { return l.path("ca.key") }
 // OperatorKey returns the path of the key that signs orders.
 func (l Layout) OperatorKey() string { return l.path("operator.key") }
 
+// SpareKey returns the path of the key that reads payout addresses if the payer's is lost.
+func (l Layout) SpareKey() string { return l.path("spare.key") }
+
 // Hosts returns the folder of the hosts whose keys were made at set-up.
 func (l Layout) Hosts() string { return l.path("hosts") }
 

@@ -176,7 +176,7 @@ func showAddress(log *slog.Logger, last, s host.Status) {
 	if is.GetNextAddress() != "" && isNews {
 		log.Warn("a new payout address waits", "address", is.GetNextAddress(),
 			"for", (time.Duration(is.GetNextWaitMs()) * time.Millisecond).Round(time.Second),
-			"advice", "If it is not yours, the key is stolen: run `assay host close`.")
+			"advice", "`assay host address` reads it. If it is not yours, the key is stolen: run `assay host close`.")
 	}
 	if is.GetAddress() != was.GetAddress() && is.GetAddress() != "" {
 		log.Info("payouts go to this address", "address", is.GetAddress())

@@ -42,9 +42,13 @@ func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*p
 	if err != nil {
 		return nil, err
 	}
+	var addressKeys []*pb.AddressKey
+	if r.GetWithAddressKeys() {
+		addressKeys = view.AddressKeys()
+	}
 	first, others := view.PastOrders(r.GetOrderId())
 	return &pb.GetSettingsResponse{
-		Index: view.Index(), PayoutDelayMs: view.PayoutDelayMs(), Order: first, OtherOrders: others,
+		Index: view.Index(), PayoutDelayMs: view.PayoutDelayMs(), AddressKeys: addressKeys, Order: first, OtherOrders: others,
 		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
 		PaymentsKey: view.PaymentsKey(), NextRoster: view.NextRoster(), Backups: view.Backups(),
 		Grants: view.Grants(), Usage: view.Usage(), Recovery: view.Recovery(), ReadyKeepers: view.ReadyKeepers(), NextClasses: view.NextClasses(),

@@ -36,6 +36,7 @@ func newEnding(before, after *pb.Checkpoint) *Ending {
 	ending := &Ending{Layout: recordLayout, After: shallow.Copy(after)}
 	accountKey := func(a *pb.Account) string { return string(a.GetKey()) }
 	ending.Accounts, ending.After.Accounts = split(before.GetAccounts(), after.GetAccounts(), accountKey)
+	ending.After.Accounts = editAddresses(before, ending.After.GetAccounts(), omitIfKept)
 	ending.Orders, ending.After.Orders = split(before.GetOrders(), after.GetOrders(), protocol.KeyOfPastOrder)
 	if samePuzzle(before, after) {
 		ending.After.Module = nil
@@ -49,7 +50,7 @@ func newEnding(before, after *pb.Checkpoint) *Ending {
 func (x *Ending) apply(before *pb.Checkpoint) (*pb.Checkpoint, error) {
 	after := shallow.Copy(x.GetAfter())
 	var accountsErr, ordersErr error
-	after.Accounts, accountsErr = join(before.GetAccounts(), x.GetAccounts(), after.GetAccounts())
+	after.Accounts, accountsErr = join(before.GetAccounts(), x.GetAccounts(), editAddresses(before, after.GetAccounts(), restoreIfOmitted))
 	after.Orders, ordersErr = join(before.GetOrders(), x.GetOrders(), after.GetOrders())
 	if samePuzzle(before, after) {
 		after.Module = before.GetModule()

@@ -192,3 +192,18 @@ func TestAnEpochIsSizedByItsOwnAccountsAndOrders(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndingHasOnlyTheEncryptedAddressesThatChanged(t *testing.T) {
+	account := func(key byte, balance uint64, inForce, next *pb.EncryptedAddress) *pb.Account {
+		return &pb.Account{Key: []byte{key}, Balance: balance, Payee: &pb.Payee{Encrypted: inForce, NextEncrypted: next}}
+	}
+	first, second := ledgertest.Encrypted(1), ledgertest.Encrypted(2)
+	before := &pb.Checkpoint{Accounts: []*pb.Account{account(1, 1, first, second), account(2, 1, first, second), account(3, 1, first, nil)}}
+	after := &pb.Checkpoint{Accounts: []*pb.Account{account(1, 2, first, second), account(2, 2, second, nil), account(3, 2, nil, nil), account(4, 2, first, nil)}}
+	want := proto.CloneOf(after)
+	stored, ending := get(proto.Marshal(newEnding(before, after))), new(Ending)
+	get(0, proto.Unmarshal(stored, ending))
+	if !proto.Equal(get(ending.apply(before)), want) || !proto.Equal(after, want) || len(stored) >= 3*proto.Size(first) {
+		t.Errorf("the ending has %d bytes, and is %v", len(stored), ending)
+	}
+}

@@ -4,6 +4,7 @@ package customers
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	tokenMachines, applicants = 3, 6
 	allowance                 = 100
 	largestAmount             = 1000
+	// rekeyShare of the steps replace the address key.
+	rekeyShare = 0.01
 )
 
 var ownersKey = sync.OnceValue(func() ed25519.PrivateKey { return protocol.DeriveKey([]byte("customer owner"), true) })
@@ -27,6 +31,8 @@ var ownersKey = sync.OnceValue(func() ed25519.PrivateKey { return protocol.Deriv
 type Record struct {
 	Epoch                *pb.Epoch
 	Index, PayoutDelayMs uint64
+	// AddressKeys is how many there are.
+	AddressKeys int
 	// Account returns nil for a key that has none.
 	Account func(key []byte) *pb.Account
 }
@@ -55,9 +61,12 @@ func (c *Crowd) Next(r Record) *pb.Command {
 		func() *pb.Command { return pick(c.rand, c.sent...) },
 	}
 	var command *pb.Command
-	if r.PayoutDelayMs == 0 || len(c.sent) == 0 {
+	switch {
+	case r.PayoutDelayMs == 0 || len(c.sent) == 0:
 		command = c.order(r, &pb.Order{PayoutDelayMs: uint64(r.Epoch.GetParams().GetWorkMs())})
-	} else {
+	case protocol.RulesOf(r.Epoch) >= protocol.Version7 && (r.AddressKeys == 0 || c.rand.Float64() < rekeyShare):
+		command = c.rekey(r)
+	default:
 		command = pick(c.rand, steps...)()
 	}
 	c.sent = append(c.sent, command)
@@ -81,6 +90,29 @@ func (c *Crowd) credit(r Record, key []byte, amount uint64) *pb.Command {
 	return c.order(r, &pb.Order{Transfers: []*pb.Transfer{{Host: key, Credit: amount}}})
 }
 
+// noise stands for an encrypted text. The rules read none, and a real one would not follow from the seed.
+func (c *Crowd) noise(size int) []byte {
+	text := make([]byte, size)
+	for i := range text {
+		text[i] = byte(c.rand.Uint32())
+	}
+	return text
+}
+
+func (c *Crowd) rekey(r Record) *pb.Command {
+	copies := []*pb.SecretCopy{{Reader: c.operator.Public(), Secret: c.noise(address.SecretSize)}}
+	return c.order(r, &pb.Order{AddressKey: &pb.AddressKey{Number: uint64(r.AddressKeys) + 1, Key: c.host("address key", 1).Public(), Copies: copies}})
+}
+
+// newAddress returns one in the form that the rules take.
+func (c *Crowd) newAddress(r Record) (string, *pb.EncryptedAddress) {
+	tag := address.TagOf(c.noise(sha256.Size))
+	if protocol.RulesOf(r.Epoch) < protocol.Version7 {
+		return tag, nil
+	}
+	return tag, &pb.EncryptedAddress{KeyNumber: uint64(r.AddressKeys), ForPayer: c.noise(address.EncryptedSize), ForHolder: c.noise(address.EncryptedSize)}
+}
+
 func (c *Crowd) instruct(r Record, host protocol.Signer) *pb.Command {
 	const closeShare, addressShare = 0.03, 0.2
 	payee := r.Account(host.Public()).GetPayee()
@@ -92,7 +124,8 @@ func (c *Crowd) instruct(r Record, host protocol.Signer) *pb.Command {
 	case draw < closeShare:
 		i.Close = true
 	case draw < addressShare || payee.GetLastInstruction() == nil:
-		i.Address = new(fmt.Sprint("address-", len(c.sent)))
+		tag, encrypted := c.newAddress(r)
+		i.Address, i.Encrypted = &tag, encrypted
 	default:
 		i.Withdrawal = new(c.amount())
 	}
@@ -118,8 +151,9 @@ func (c *Crowd) growFleet(r Record) *pb.Command {
 	case owner.GetNonce() == 0 && owner.GetBalance() < enough:
 		return c.credit(r, c.owner.Public(), enough)
 	case owner.GetNonce() == 0:
+		tag, encrypted := c.newAddress(r)
 		return &pb.Command{Kind: &pb.Command_OwnerOrder{OwnerOrder: c.owner.OwnerOrder(&pb.OwnerOrder{
-			Nonce: 1, Epoch: r.Epoch.GetNumber(), SeenIndex: r.Index, Address: "owner", Withdrawal: &enough,
+			Nonce: 1, Epoch: r.Epoch.GetNumber(), SeenIndex: r.Index, Address: tag, Encrypted: encrypted, Withdrawal: &enough,
 			Token: &pb.Token{Key: c.host("token", 1).Public(), Machines: tokenMachines, Allowance: allowance, Until: math.MaxInt64},
 		})}}
 	}

@@ -19,11 +19,11 @@ func (c *Crowd) Play(ctx context.Context, keepers *client.Client) {
 		return answer.GetAccount()
 	}
 	for client.Pause(ctx, Pause, nil) == nil {
-		now, err := keepers.GetSettings(ctx, new(pb.GetSettingsRequest))
+		now, err := keepers.GetSettings(ctx, &pb.GetSettingsRequest{WithAddressKeys: true})
 		if err != nil {
 			continue
 		}
-		switch step := c.Next(Record{now.GetEpoch(), now.GetIndex(), now.GetPayoutDelayMs(), account}); {
+		switch step := c.Next(Record{now.GetEpoch(), now.GetIndex(), now.GetPayoutDelayMs(), len(now.GetAddressKeys()), account}); {
 		case step.GetInstruction() != nil:
 			_, _ = keepers.PostInstruction(ctx, &pb.PostInstructionRequest{Instruction: step.GetInstruction()})
 		case step.GetEnrolment() != nil:

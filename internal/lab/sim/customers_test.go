@@ -23,7 +23,7 @@ func (w *world) serveCustomers() {
 		first := pick(w, running...)
 		view := first.core.View()
 		account := func(key []byte) *pb.Account { return view.Account(hex.EncodeToString(key)) }
-		step, err := w.verifier.Verify(crowd.Next(customers.Record{Epoch: view.Summary(), Index: view.Index(), PayoutDelayMs: view.PayoutDelayMs(), Account: account}))
+		step, err := w.verifier.Verify(crowd.Next(customers.Record{Epoch: view.Summary(), Index: view.Index(), PayoutDelayMs: view.PayoutDelayMs(), AddressKeys: len(view.AddressKeys()), Account: account}))
 		if err != nil {
 			w.fail("progress", "a customer's command was refused: %v", err)
 			return

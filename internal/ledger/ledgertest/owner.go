@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 
@@ -36,6 +37,7 @@ func (n *Net) AccountOf(key []byte) *pb.Account { return n.Open().Account(hex.En
 func (o *Owner) Command(order *pb.OwnerOrder) *pb.Command {
 	order.Nonce, order.Epoch = o.net.AccountOf(o.Public()).GetNonce()+1, o.net.Open().Number()
 	order.SeenIndex = o.net.Open().Index()
+	order.Encrypted = cmp.Or(order.GetEncrypted(), o.net.EncryptedFor(order.GetAddress()))
 	return &pb.Command{Kind: &pb.Command_OwnerOrder{OwnerOrder: o.OwnerOrder(order)}}
 }
 

@@ -39,7 +39,7 @@ type market struct {
 
 func newMarket(t *testing.T) *market {
 	m := &market{Cluster: keepertest.New(t, keepertest.Options{}), t: t, clerk: signing.AtHand(ledgertest.Key("clerk")), dir: t.TempDir()}
-	get(0, m.AsOperator().SetPayoutDelay(t.Context(), delay))
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), delay, nil))
 	get(0, m.AsOperator().Grant(t.Context(), &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: 1000}, m.clerk))
 	return m
 }
@@ -107,11 +107,11 @@ func TestFalseCreditsAlertAfterARefoundingWhetherTheAuditorSawThemOrNot(t *testi
 func TestAnAlertKeepsAheadOfItsHoldWhenTheDelayChanges(t *testing.T) {
 	m := newMarket(t)
 	m.forge("before it fell", 0, 1)
-	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Hour))
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Hour, nil))
 	m.Play()
 	m.wantAlerts(0)
 	m.forge("before it rose", 0, 2)
-	get(0, m.AsOperator().SetPayoutDelay(t.Context(), delay))
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), delay, nil))
 	m.forge("after it rose", 0, 3)
 	m.Play()
 	m.wantAlerts(time.Hour/2, 1, 2)
@@ -149,7 +149,7 @@ func TestAnAuditorSeesEveryHeldCreditWheneverItBegan(t *testing.T) {
 
 	// A new auditor goes no further back than holds last, and one that has begun leaves out nothing.
 	m.forge("later", 0, 8)
-	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Millisecond))
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Millisecond, nil))
 	for range 3 {
 		m.Play()
 	}
@@ -177,9 +177,9 @@ func TestAFileIsMatchedUnderItsIDAndNoRowTwice(t *testing.T) {
 func TestOldDepositsCoverNoInheritedSumForAnAuditorWithNoFolder(t *testing.T) {
 	m := newMarket(t)
 	m.deposit("long ago", 0, 100)
-	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Millisecond))
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Millisecond, nil))
 	m.Play()
-	get(0, m.AsOperator().SetPayoutDelay(t.Context(), delay))
+	get(0, m.AsOperator().SetPayoutDelay(t.Context(), delay, nil))
 	m.forge("false", 0, 90)
 	m.Play()
 	m.refound()

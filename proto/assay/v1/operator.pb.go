@@ -106,10 +106,12 @@ func (x *Handover) GetEscrows() [][]byte {
 type GetSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of an order to look up, if any.
-	OrderId       string `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
-	AsOf          *AsOf  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OrderId string `protobuf:"bytes,1,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	AsOf    *AsOf  `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// Asks for GetSettingsResponse.address_keys.
+	WithAddressKeys bool `protobuf:"varint,70200,opt,name=with_address_keys,json=withAddressKeys,proto3" json:"with_address_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetSettingsRequest) Reset() {
@@ -156,6 +158,13 @@ func (x *GetSettingsRequest) GetAsOf() *AsOf {
 	return nil
 }
 
+func (x *GetSettingsRequest) GetWithAddressKeys() bool {
+	if x != nil {
+		return x.WithAddressKeys
+	}
+	return false
+}
+
 type GetSettingsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Roster *Roster                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
@@ -188,8 +197,10 @@ type GetSettingsResponse struct {
 	// The next epoch's classes beside the main one, with where their weights in the open epoch come from.
 	NextClasses []*Class `protobuf:"bytes,140,rep,name=next_classes,json=nextClasses,proto3" json:"next_classes,omitempty"`
 	// As in Checkpoint.
-	Usage         []*Usage `protobuf:"bytes,163,rep,name=usage,proto3" json:"usage,omitempty"`
-	AsOf          *AsOf    `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Usage []*Usage `protobuf:"bytes,163,rep,name=usage,proto3" json:"usage,omitempty"`
+	AsOf  *AsOf    `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	// As in Checkpoint, if they were asked for.
+	AddressKeys   []*AddressKey `protobuf:"bytes,70200,rep,name=address_keys,json=addressKeys,proto3" json:"address_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +350,13 @@ func (x *GetSettingsResponse) GetUsage() []*Usage {
 func (x *GetSettingsResponse) GetAsOf() *AsOf {
 	if x != nil {
 		return x.AsOf
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetAddressKeys() []*AddressKey {
+	if x != nil {
+		return x.AddressKeys
 	}
 	return nil
 }
@@ -1802,10 +1820,11 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\vold_commits\x18\x03 \x03(\fR\n" +
 	"oldCommits\x12\x14\n" +
 	"\x05deals\x18\x04 \x03(\fR\x05deals\x12\x1a\n" +
-	"\aescrows\x18\xe0\xd4\x03 \x03(\fR\aescrows\"V\n" +
+	"\aescrows\x18\xe0\xd4\x03 \x03(\fR\aescrows\"\x84\x01\n" +
 	"\x12GetSettingsRequest\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12%\n" +
-	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xfc\x05\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\x12,\n" +
+	"\x11with_address_keys\x18\xb8\xa4\x04 \x01(\bR\x0fwithAddressKeys\"\xb7\x06\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1825,7 +1844,8 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\x123\n" +
 	"\fnext_classes\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\vnextClasses\x12&\n" +
 	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\x12%\n" +
-	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xe8\x01\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\x129\n" +
+	"\faddress_keys\x18\xb8\xa4\x04 \x03(\v2\x14.assay.v1.AddressKeyR\vaddressKeys\"\xe8\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1983,15 +2003,16 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*Recovery)(nil),                // 34: assay.v1.Recovery
 	(*Class)(nil),                   // 35: assay.v1.Class
 	(*Usage)(nil),                   // 36: assay.v1.Usage
-	(*Account)(nil),                 // 37: assay.v1.Account
-	(*Books)(nil),                   // 38: assay.v1.Books
-	(*Order)(nil),                   // 39: assay.v1.Order
-	(*Succession)(nil),              // 40: assay.v1.Succession
-	(*Keeper)(nil),                  // 41: assay.v1.Keeper
-	(*Network)(nil),                 // 42: assay.v1.Network
-	(*Checkpoint)(nil),              // 43: assay.v1.Checkpoint
-	(*RelayList)(nil),               // 44: assay.v1.RelayList
-	(*Consent)(nil),                 // 45: assay.v1.Consent
+	(*AddressKey)(nil),              // 37: assay.v1.AddressKey
+	(*Account)(nil),                 // 38: assay.v1.Account
+	(*Books)(nil),                   // 39: assay.v1.Books
+	(*Order)(nil),                   // 40: assay.v1.Order
+	(*Succession)(nil),              // 41: assay.v1.Succession
+	(*Keeper)(nil),                  // 42: assay.v1.Keeper
+	(*Network)(nil),                 // 43: assay.v1.Network
+	(*Checkpoint)(nil),              // 44: assay.v1.Checkpoint
+	(*RelayList)(nil),               // 45: assay.v1.RelayList
+	(*Consent)(nil),                 // 46: assay.v1.Consent
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	26, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
@@ -2009,54 +2030,55 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	35, // 12: assay.v1.GetSettingsResponse.next_classes:type_name -> assay.v1.Class
 	36, // 13: assay.v1.GetSettingsResponse.usage:type_name -> assay.v1.Usage
 	27, // 14: assay.v1.GetSettingsResponse.as_of:type_name -> assay.v1.AsOf
-	27, // 15: assay.v1.ListAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	37, // 16: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	37, // 17: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
-	38, // 18: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
-	27, // 19: assay.v1.ListAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	26, // 20: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	39, // 21: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
-	0,  // 22: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	40, // 23: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	41, // 24: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	26, // 25: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	42, // 26: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	43, // 27: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 28: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	23, // 29: assay.v1.Draft.papers:type_name -> assay.v1.Paper
-	21, // 30: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
-	25, // 31: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
-	39, // 32: assay.v1.Paper.order:type_name -> assay.v1.Order
-	26, // 33: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
-	44, // 34: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
-	24, // 35: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
-	45, // 36: assay.v1.Paper.approval:type_name -> assay.v1.Consent
-	29, // 37: assay.v1.Paper.replaced:type_name -> assay.v1.Params
-	1,  // 38: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 39: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 40: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 41: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 42: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
-	11, // 43: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	13, // 44: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	15, // 45: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	17, // 46: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	19, // 47: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 48: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 49: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 50: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 51: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 52: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
-	12, // 53: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	14, // 54: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	16, // 55: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	18, // 56: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	20, // 57: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	48, // [48:58] is the sub-list for method output_type
-	38, // [38:48] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	37, // 15: assay.v1.GetSettingsResponse.address_keys:type_name -> assay.v1.AddressKey
+	27, // 16: assay.v1.ListAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	38, // 17: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	38, // 18: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
+	39, // 19: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
+	27, // 20: assay.v1.ListAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	26, // 21: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	40, // 22: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 23: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	41, // 24: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	42, // 25: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	26, // 26: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	43, // 27: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	44, // 28: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 29: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	23, // 30: assay.v1.Draft.papers:type_name -> assay.v1.Paper
+	21, // 31: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
+	25, // 32: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
+	40, // 33: assay.v1.Paper.order:type_name -> assay.v1.Order
+	26, // 34: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
+	45, // 35: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
+	24, // 36: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
+	46, // 37: assay.v1.Paper.approval:type_name -> assay.v1.Consent
+	29, // 38: assay.v1.Paper.replaced:type_name -> assay.v1.Params
+	1,  // 39: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 40: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 41: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 42: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 43: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
+	11, // 44: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	13, // 45: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	15, // 46: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	17, // 47: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	19, // 48: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 49: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 50: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 51: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 52: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 53: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
+	12, // 54: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	14, // 55: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	16, // 56: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	18, // 57: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	20, // 58: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	49, // [49:59] is the sub-list for method output_type
+	39, // [39:49] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

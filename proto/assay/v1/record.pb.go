@@ -2343,7 +2343,9 @@ type Checkpoint struct {
 	// What granted keys have lately added to the record.
 	Usage []*Usage `protobuf:"bytes,163,rep,name=usage,proto3" json:"usage,omitempty"`
 	// The key and the recent spending of each grant that was taken away, in ascending order of key.
-	FormerGrants  []*Grant `protobuf:"bytes,60001,rep,name=former_grants,json=formerGrants,proto3" json:"former_grants,omitempty"`
+	FormerGrants []*Grant `protobuf:"bytes,60001,rep,name=former_grants,json=formerGrants,proto3" json:"former_grants,omitempty"`
+	// In order of number, from 1. New payout addresses are encrypted to the last.
+	AddressKeys   []*AddressKey `protobuf:"bytes,70200,rep,name=address_keys,json=addressKeys,proto3" json:"address_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2591,6 +2593,13 @@ func (x *Checkpoint) GetUsage() []*Usage {
 func (x *Checkpoint) GetFormerGrants() []*Grant {
 	if x != nil {
 		return x.FormerGrants
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetAddressKeys() []*AddressKey {
+	if x != nil {
+		return x.AddressKeys
 	}
 	return nil
 }
@@ -4203,7 +4212,9 @@ type Order struct {
 	// Each replaces the listing of its ID. In ascending order of ID.
 	ListBackups []*ListedBackup `protobuf:"bytes,70100,rep,name=list_backups,json=listBackups,proto3" json:"list_backups,omitempty"`
 	// Leaves "operator key", "recovery" or "class NAME" as it stands, and so voids the earlier orders that would change it.
-	Keeps         string `protobuf:"bytes,60001,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	Keeps string `protobuf:"bytes,60001,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	// Is added to Checkpoint.address_keys.
+	AddressKey    *AddressKey `protobuf:"bytes,70200,opt,name=address_key,json=addressKey,proto3" json:"address_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4488,6 +4499,13 @@ func (x *Order) GetKeeps() string {
 		return x.Keeps
 	}
 	return ""
+}
+
+func (x *Order) GetAddressKey() *AddressKey {
+	if x != nil {
+		return x.AddressKey
+	}
+	return nil
 }
 
 // The operator's choice of rules.
@@ -5296,7 +5314,9 @@ type OwnerOrder struct {
 	// Replaces the owner's token of the same key. With no machines it removes that.
 	Token *Token `protobuf:"bytes,182,opt,name=token,proto3" json:"token,omitempty"`
 	// In ascending order of machine.
-	Changes       []*MachineChange `protobuf:"bytes,183,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*MachineChange `protobuf:"bytes,183,rep,name=changes,proto3" json:"changes,omitempty"`
+	// What `address` stands for. From rules 7 on, the two go together.
+	Encrypted     *EncryptedAddress `protobuf:"bytes,70200,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5439,6 +5459,13 @@ func (x *OwnerOrder) GetToken() *Token {
 func (x *OwnerOrder) GetChanges() []*MachineChange {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *OwnerOrder) GetEncrypted() *EncryptedAddress {
+	if x != nil {
+		return x.Encrypted
 	}
 	return nil
 }
@@ -5700,7 +5727,10 @@ type Payee struct {
 	// The hash of its last instruction, other than one to close.
 	LastInstruction []byte `protobuf:"bytes,8,opt,name=last_instruction,json=lastInstruction,proto3" json:"last_instruction,omitempty"`
 	// Its last deposit, or a machine's, until that is taken back. A debit of just this amount must say whether it does so.
-	LastCredit    uint64 `protobuf:"varint,60001,opt,name=last_credit,json=lastCredit,proto3" json:"last_credit,omitempty"`
+	LastCredit uint64 `protobuf:"varint,60001,opt,name=last_credit,json=lastCredit,proto3" json:"last_credit,omitempty"`
+	// What `address` and `next_address` stand for. An address from before rules 7 has none, and stands for itself.
+	Encrypted     *EncryptedAddress `protobuf:"bytes,70200,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
+	NextEncrypted *EncryptedAddress `protobuf:"bytes,70201,opt,name=next_encrypted,json=nextEncrypted,proto3" json:"next_encrypted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5798,6 +5828,206 @@ func (x *Payee) GetLastCredit() uint64 {
 	return 0
 }
 
+func (x *Payee) GetEncrypted() *EncryptedAddress {
+	if x != nil {
+		return x.Encrypted
+	}
+	return nil
+}
+
+func (x *Payee) GetNextEncrypted() *EncryptedAddress {
+	if x != nil {
+		return x.NextEncrypted
+	}
+	return nil
+}
+
+// A payout address that only the payer and the account's holder can read. Its tag takes its place everywhere else.
+type EncryptedAddress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the AddressKey that opens for_payer.
+	KeyNumber uint64 `protobuf:"varint,1,opt,name=key_number,json=keyNumber,proto3" json:"key_number,omitempty"`
+	ForPayer  []byte `protobuf:"bytes,2,opt,name=for_payer,json=forPayer,proto3" json:"for_payer,omitempty"`
+	// The same, for the key that signs for the account.
+	ForHolder     []byte `protobuf:"bytes,3,opt,name=for_holder,json=forHolder,proto3" json:"for_holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EncryptedAddress) Reset() {
+	*x = EncryptedAddress{}
+	mi := &file_assay_v1_record_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EncryptedAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EncryptedAddress) ProtoMessage() {}
+
+func (x *EncryptedAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EncryptedAddress.ProtoReflect.Descriptor instead.
+func (*EncryptedAddress) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *EncryptedAddress) GetKeyNumber() uint64 {
+	if x != nil {
+		return x.KeyNumber
+	}
+	return 0
+}
+
+func (x *EncryptedAddress) GetForPayer() []byte {
+	if x != nil {
+		return x.ForPayer
+	}
+	return nil
+}
+
+func (x *EncryptedAddress) GetForHolder() []byte {
+	if x != nil {
+		return x.ForHolder
+	}
+	return nil
+}
+
+// A key that payout addresses are encrypted to.
+type AddressKey struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Its secret, encrypted to each key that may read addresses. In ascending order of reader.
+	Copies []*SecretCopy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	// The secrets of earlier address keys, each encrypted to this one.
+	Earlier       [][]byte `protobuf:"bytes,4,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddressKey) Reset() {
+	*x = AddressKey{}
+	mi := &file_assay_v1_record_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressKey) ProtoMessage() {}
+
+func (x *AddressKey) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressKey.ProtoReflect.Descriptor instead.
+func (*AddressKey) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *AddressKey) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AddressKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *AddressKey) GetCopies() []*SecretCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *AddressKey) GetEarlier() [][]byte {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+type SecretCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reader        []byte                 `protobuf:"bytes,1,opt,name=reader,proto3" json:"reader,omitempty"`
+	Secret        []byte                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecretCopy) Reset() {
+	*x = SecretCopy{}
+	mi := &file_assay_v1_record_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecretCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecretCopy) ProtoMessage() {}
+
+func (x *SecretCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecretCopy.ProtoReflect.Descriptor instead.
+func (*SecretCopy) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *SecretCopy) GetReader() []byte {
+	if x != nil {
+		return x.Reader
+	}
+	return nil
+}
+
+func (x *SecretCopy) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
+	}
+	return nil
+}
+
 // A credit that the operator may not have matched with the bank yet.
 type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5809,7 +6039,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5821,7 +6051,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5834,7 +6064,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -5866,15 +6096,17 @@ type Instruction struct {
 	// Calls any change off, and closes the account. It goes with no other part, and needs no `follows`.
 	Close bool `protobuf:"varint,6,opt,name=close,proto3" json:"close,omitempty"`
 	// As in Order. Rules 5 take no instruction that has it.
-	SeenIndex     uint64 `protobuf:"varint,60001,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
-	Signature     []byte `protobuf:"bytes,1000,opt,name=signature,proto3" json:"signature,omitempty"`
+	SeenIndex uint64 `protobuf:"varint,60001,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	Signature []byte `protobuf:"bytes,1000,opt,name=signature,proto3" json:"signature,omitempty"`
+	// What `address` stands for. From rules 7 on, it goes with any address that is not empty.
+	Encrypted     *EncryptedAddress `protobuf:"bytes,70200,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5886,7 +6118,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5899,7 +6131,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -5958,6 +6190,13 @@ func (x *Instruction) GetSignature() []byte {
 	return nil
 }
 
+func (x *Instruction) GetEncrypted() *EncryptedAddress {
+	if x != nil {
+		return x.Encrypted
+	}
+	return nil
+}
+
 // One input to the rules.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5988,7 +6227,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6000,7 +6239,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6013,7 +6252,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -6310,7 +6549,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6322,7 +6561,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6335,7 +6574,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -6378,7 +6617,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6390,7 +6629,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6403,7 +6642,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -6460,7 +6699,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6472,7 +6711,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6485,7 +6724,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -6526,7 +6765,7 @@ type SealedClass struct {
 
 func (x *SealedClass) Reset() {
 	*x = SealedClass{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6538,7 +6777,7 @@ func (x *SealedClass) String() string {
 func (*SealedClass) ProtoMessage() {}
 
 func (x *SealedClass) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6551,7 +6790,7 @@ func (x *SealedClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
 func (*SealedClass) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SealedClass) GetName() string {
@@ -6624,7 +6863,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6636,7 +6875,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6649,7 +6888,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -6782,7 +7021,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6794,7 +7033,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6807,7 +7046,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -6933,7 +7172,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6945,7 +7184,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6958,7 +7197,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -7134,7 +7373,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7146,7 +7385,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7159,7 +7398,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -7307,7 +7546,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7319,7 +7558,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7332,7 +7571,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -7379,7 +7618,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7391,7 +7630,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7404,7 +7643,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -7503,7 +7742,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7515,7 +7754,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7528,7 +7767,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -7670,7 +7909,7 @@ type ClassEpoch struct {
 
 func (x *ClassEpoch) Reset() {
 	*x = ClassEpoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7682,7 +7921,7 @@ func (x *ClassEpoch) String() string {
 func (*ClassEpoch) ProtoMessage() {}
 
 func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7695,7 +7934,7 @@ func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
 func (*ClassEpoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ClassEpoch) GetName() string {
@@ -7851,7 +8090,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7863,7 +8102,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7876,7 +8115,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -8185,7 +8424,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[69]
+	mi := &file_assay_v1_record_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8197,7 +8436,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[69]
+	mi := &file_assay_v1_record_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8210,7 +8449,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -8385,7 +8624,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x128\n" +
 	"\ftable_origin\x18\x03 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x17\n" +
-	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xd7\t\n" +
+	"\x06module\x18\xe8\a \x01(\fR\x06module\"\x92\n" +
+	"\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -8423,7 +8663,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0elisted_backups\x18ԣ\x04 \x03(\v2\x16.assay.v1.ListedBackupR\rlistedBackups\x125\n" +
 	"\fbackup_words\x18գ\x04 \x03(\v2\x10.assay.v1.BackupR\vbackupWords\x12&\n" +
 	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\x126\n" +
-	"\rformer_grants\x18\xe1\xd4\x03 \x03(\v2\x0f.assay.v1.GrantR\fformerGrants\"?\n" +
+	"\rformer_grants\x18\xe1\xd4\x03 \x03(\v2\x0f.assay.v1.GrantR\fformerGrants\x129\n" +
+	"\faddress_keys\x18\xb8\xa4\x04 \x03(\v2\x14.assay.v1.AddressKeyR\vaddressKeys\"?\n" +
 	"\fListedBackup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vlone_feeder\x18\x02 \x01(\x04R\n" +
@@ -8557,7 +8798,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xa7\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xe0\n" +
 	"\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
@@ -8599,7 +8840,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\fretire_class\x18\x8d\x01 \x01(\bR\vretireClass\x12)\n" +
 	"\rclose_backups\x18\xa2\x01 \x01(\bH\x03R\fcloseBackups\x88\x01\x01\x12;\n" +
 	"\flist_backups\x18ԣ\x04 \x03(\v2\x16.assay.v1.ListedBackupR\vlistBackups\x12\x16\n" +
-	"\x05keeps\x18\xe1\xd4\x03 \x01(\tR\x05keepsB\r\n" +
+	"\x05keeps\x18\xe1\xd4\x03 \x01(\tR\x05keeps\x127\n" +
+	"\vaddress_key\x18\xb8\xa4\x04 \x01(\v2\x14.assay.v1.AddressKeyR\n" +
+	"addressKeyB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_keyB\x10\n" +
 	"\x0e_forget_backupB\x10\n" +
@@ -8661,7 +8904,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\fR\x05owner\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x1a\n" +
 	"\bapprover\x18P \x01(\fR\bapprover\x12\x1a\n" +
-	"\bapproval\x18Q \x01(\fR\bapproval\"\xb0\x04\n" +
+	"\bapproval\x18Q \x01(\fR\bapproval\"\xec\x04\n" +
 	"\n" +
 	"OwnerOrder\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\fR\x05owner\x12\x14\n" +
@@ -8684,7 +8927,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"withdrawal\x18\xb5\x01 \x01(\x04H\x01R\n" +
 	"withdrawal\x88\x01\x01\x12&\n" +
 	"\x05token\x18\xb6\x01 \x01(\v2\x0f.assay.v1.TokenR\x05token\x122\n" +
-	"\achanges\x18\xb7\x01 \x03(\v2\x17.assay.v1.MachineChangeR\achangesB\f\n" +
+	"\achanges\x18\xb7\x01 \x03(\v2\x17.assay.v1.MachineChangeR\achanges\x12:\n" +
+	"\tencrypted\x18\xb8\xa4\x04 \x01(\v2\x1a.assay.v1.EncryptedAddressR\tencryptedB\f\n" +
 	"\n" +
 	"_allowanceB\r\n" +
 	"\v_withdrawal\"y\n" +
@@ -8709,7 +8953,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\n" +
 	"seen_index\x18\xe1\xd4\x03 \x01(\x04R\tseenIndex\x12\x1d\n" +
 	"\tsignature\x18\xe8\a \x01(\fR\tsignature\x12(\n" +
-	"\x0ftoken_signature\x18\xe9\a \x01(\fR\x0etokenSignature\"\xa8\x02\n" +
+	"\x0ftoken_signature\x18\xe9\a \x01(\fR\x0etokenSignature\"\xa9\x03\n" +
 	"\x05Payee\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fnext_address\x18\x02 \x01(\tR\vnextAddress\x12 \n" +
@@ -8723,10 +8967,28 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06frozen\x18\a \x01(\bR\x06frozen\x12)\n" +
 	"\x10last_instruction\x18\b \x01(\fR\x0flastInstruction\x12!\n" +
 	"\vlast_credit\x18\xe1\xd4\x03 \x01(\x04R\n" +
-	"lastCredit\"7\n" +
+	"lastCredit\x12:\n" +
+	"\tencrypted\x18\xb8\xa4\x04 \x01(\v2\x1a.assay.v1.EncryptedAddressR\tencrypted\x12C\n" +
+	"\x0enext_encrypted\x18\xb9\xa4\x04 \x01(\v2\x1a.assay.v1.EncryptedAddressR\rnextEncrypted\"m\n" +
+	"\x10EncryptedAddress\x12\x1d\n" +
+	"\n" +
+	"key_number\x18\x01 \x01(\x04R\tkeyNumber\x12\x1b\n" +
+	"\tfor_payer\x18\x02 \x01(\fR\bforPayer\x12\x1d\n" +
+	"\n" +
+	"for_holder\x18\x03 \x01(\fR\tforHolder\"~\n" +
+	"\n" +
+	"AddressKey\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12,\n" +
+	"\x06copies\x18\x03 \x03(\v2\x14.assay.v1.SecretCopyR\x06copies\x12\x18\n" +
+	"\aearlier\x18\x04 \x03(\fR\aearlier\"<\n" +
+	"\n" +
+	"SecretCopy\x12\x16\n" +
+	"\x06reader\x18\x01 \x01(\fR\x06reader\x12\x16\n" +
+	"\x06secret\x18\x02 \x01(\fR\x06secret\"7\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\x86\x02\n" +
+	"\await_ms\x18\x02 \x01(\x04R\x06waitMs\"\xc2\x02\n" +
 	"\vInstruction\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12\x18\n" +
@@ -8738,7 +9000,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05close\x18\x06 \x01(\bR\x05close\x12\x1f\n" +
 	"\n" +
 	"seen_index\x18\xe1\xd4\x03 \x01(\x04R\tseenIndex\x12\x1d\n" +
-	"\tsignature\x18\xe8\a \x01(\fR\tsignatureB\n" +
+	"\tsignature\x18\xe8\a \x01(\fR\tsignature\x12:\n" +
+	"\tencrypted\x18\xb8\xa4\x04 \x01(\v2\x1a.assay.v1.EncryptedAddressR\tencryptedB\n" +
 	"\n" +
 	"\b_addressB\r\n" +
 	"\v_withdrawal\"\xd9\x06\n" +
@@ -9094,7 +9357,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -9159,23 +9422,26 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Token)(nil),            // 60: assay.v1.Token
 	(*Enrolment)(nil),        // 61: assay.v1.Enrolment
 	(*Payee)(nil),            // 62: assay.v1.Payee
-	(*Held)(nil),             // 63: assay.v1.Held
-	(*Instruction)(nil),      // 64: assay.v1.Instruction
-	(*Command)(nil),          // 65: assay.v1.Command
-	(*Witness)(nil),          // 66: assay.v1.Witness
-	(*Batch)(nil),            // 67: assay.v1.Batch
-	(*Entry)(nil),            // 68: assay.v1.Entry
-	(*SealedClass)(nil),      // 69: assay.v1.SealedClass
-	(*Seal)(nil),             // 70: assay.v1.Seal
-	(*Fact)(nil),             // 71: assay.v1.Fact
-	(*Payout)(nil),           // 72: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 73: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 74: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 75: assay.v1.HostRecord
-	(*Counts)(nil),           // 76: assay.v1.Counts
-	(*ClassEpoch)(nil),       // 77: assay.v1.ClassEpoch
-	(*Epoch)(nil),            // 78: assay.v1.Epoch
-	(*Refusal)(nil),          // 79: assay.v1.Refusal
+	(*EncryptedAddress)(nil), // 63: assay.v1.EncryptedAddress
+	(*AddressKey)(nil),       // 64: assay.v1.AddressKey
+	(*SecretCopy)(nil),       // 65: assay.v1.SecretCopy
+	(*Held)(nil),             // 66: assay.v1.Held
+	(*Instruction)(nil),      // 67: assay.v1.Instruction
+	(*Command)(nil),          // 68: assay.v1.Command
+	(*Witness)(nil),          // 69: assay.v1.Witness
+	(*Batch)(nil),            // 70: assay.v1.Batch
+	(*Entry)(nil),            // 71: assay.v1.Entry
+	(*SealedClass)(nil),      // 72: assay.v1.SealedClass
+	(*Seal)(nil),             // 73: assay.v1.Seal
+	(*Fact)(nil),             // 74: assay.v1.Fact
+	(*Payout)(nil),           // 75: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 76: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 77: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 78: assay.v1.HostRecord
+	(*Counts)(nil),           // 79: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 80: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 81: assay.v1.Epoch
+	(*Refusal)(nil),          // 82: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	16,  // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -9210,82 +9476,89 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	29,  // 29: assay.v1.Checkpoint.backup_words:type_name -> assay.v1.Backup
 	51,  // 30: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
 	49,  // 31: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
-	32,  // 32: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,   // 33: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,   // 34: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	30,  // 35: assay.v1.Notes.claims:type_name -> assay.v1.Claim
-	55,  // 36: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,   // 37: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	45,  // 38: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	21,  // 39: assay.v1.Order.leases:type_name -> assay.v1.Lease
-	18,  // 40: assay.v1.Order.params:type_name -> assay.v1.Params
-	17,  // 41: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	55,  // 42: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	47,  // 43: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	49,  // 44: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	54,  // 45: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	28,  // 46: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
-	3,   // 47: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	50,  // 48: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	52,  // 49: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	52,  // 50: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	52,  // 51: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	56,  // 52: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	23,  // 53: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	57,  // 54: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	54,  // 55: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	60,  // 56: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	59,  // 57: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	63,  // 58: assay.v1.Payee.held:type_name -> assay.v1.Held
-	30,  // 59: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	31,  // 60: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	33,  // 61: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	36,  // 62: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	44,  // 63: assay.v1.Command.share:type_name -> assay.v1.Share
-	46,  // 64: assay.v1.Command.order:type_name -> assay.v1.Order
-	34,  // 65: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	37,  // 66: assay.v1.Command.call:type_name -> assay.v1.Call
-	39,  // 67: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	58,  // 68: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	38,  // 69: assay.v1.Command.join:type_name -> assay.v1.Join
-	42,  // 70: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	41,  // 71: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	29,  // 72: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	64,  // 73: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	61,  // 74: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	48,  // 75: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	40,  // 76: assay.v1.Command.notes:type_name -> assay.v1.Notes
-	65,  // 77: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	66,  // 78: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	67,  // 79: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	69,  // 80: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,   // 81: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,   // 82: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,   // 83: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	36,  // 84: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	71,  // 85: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	71,  // 86: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	71,  // 87: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	43,  // 88: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,   // 89: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	32,  // 90: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	73,  // 91: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	72,  // 92: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	74,  // 93: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	18,  // 94: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,   // 95: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,   // 96: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	18,  // 97: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	70,  // 98: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	76,  // 99: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,   // 100: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	77,  // 101: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,   // 102: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	64,  // 32: assay.v1.Checkpoint.address_keys:type_name -> assay.v1.AddressKey
+	32,  // 33: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,   // 34: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,   // 35: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	30,  // 36: assay.v1.Notes.claims:type_name -> assay.v1.Claim
+	55,  // 37: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,   // 38: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	45,  // 39: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	21,  // 40: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	18,  // 41: assay.v1.Order.params:type_name -> assay.v1.Params
+	17,  // 42: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	55,  // 43: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	47,  // 44: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	49,  // 45: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	54,  // 46: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	28,  // 47: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
+	64,  // 48: assay.v1.Order.address_key:type_name -> assay.v1.AddressKey
+	3,   // 49: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	50,  // 50: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	52,  // 51: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	52,  // 52: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	52,  // 53: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	56,  // 54: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	23,  // 55: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	57,  // 56: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	54,  // 57: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	60,  // 58: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	59,  // 59: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	63,  // 60: assay.v1.OwnerOrder.encrypted:type_name -> assay.v1.EncryptedAddress
+	66,  // 61: assay.v1.Payee.held:type_name -> assay.v1.Held
+	63,  // 62: assay.v1.Payee.encrypted:type_name -> assay.v1.EncryptedAddress
+	63,  // 63: assay.v1.Payee.next_encrypted:type_name -> assay.v1.EncryptedAddress
+	65,  // 64: assay.v1.AddressKey.copies:type_name -> assay.v1.SecretCopy
+	63,  // 65: assay.v1.Instruction.encrypted:type_name -> assay.v1.EncryptedAddress
+	30,  // 66: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	31,  // 67: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	33,  // 68: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	36,  // 69: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	44,  // 70: assay.v1.Command.share:type_name -> assay.v1.Share
+	46,  // 71: assay.v1.Command.order:type_name -> assay.v1.Order
+	34,  // 72: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	37,  // 73: assay.v1.Command.call:type_name -> assay.v1.Call
+	39,  // 74: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	58,  // 75: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	38,  // 76: assay.v1.Command.join:type_name -> assay.v1.Join
+	42,  // 77: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	41,  // 78: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	29,  // 79: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	67,  // 80: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	61,  // 81: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	48,  // 82: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	40,  // 83: assay.v1.Command.notes:type_name -> assay.v1.Notes
+	68,  // 84: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	69,  // 85: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	70,  // 86: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	72,  // 87: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,   // 88: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,   // 89: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,   // 90: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	36,  // 91: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	74,  // 92: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	74,  // 93: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	74,  // 94: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	43,  // 95: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,   // 96: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	32,  // 97: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	76,  // 98: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	75,  // 99: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	77,  // 100: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	18,  // 101: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,   // 102: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,   // 103: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	18,  // 104: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	73,  // 105: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	79,  // 106: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,   // 107: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	80,  // 108: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,   // 109: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -9296,8 +9569,8 @@ func file_assay_v1_record_proto_init() {
 	file_assay_v1_record_proto_msgTypes[36].OneofWrappers = []any{}
 	file_assay_v1_record_proto_msgTypes[48].OneofWrappers = []any{}
 	file_assay_v1_record_proto_msgTypes[49].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[54].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[55].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[57].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[58].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -9323,7 +9596,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   70,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol/address"
+)
+
+// rekeying holds the flags of a command that may make an address key.
+type rekeying struct {
+	*operating
+	spare string
+}
+
+func newRekeying(cmd *cobra.Command) *rekeying {
+	f := &rekeying{operating: operatorFlags(cmd)}
+	cmd.Flags().StringVar(&f.spare, "spare", "",
+		"the `file` or public half of the key that reads addresses if the payer's is lost (default: spare.key beside the network file, made if need be)")
+	return f
+}
+
+func rekeyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "rekey", Short: "Let the keys that may debit now, and a spare key, read hosts' addresses", Args: cobra.NoArgs,
+		Long: `Run this whenever you have granted or revoked the right to debit. It makes a new address key,
+whose readers can read all earlier addresses too, so hosts need do nothing. A key that is
+no longer a reader cannot read the addresses that are given from now on.
+
+It needs the secret of one present reader: the spare key, the operator's, or that of --with.`,
+	}
+	f := newRekeying(cmd)
+	with := cmd.Flags().StringArray("with", nil, "the `file` of a key that can read addresses now")
+	lost := cmd.Flags().Bool("lost", false, "go on though every reader's key is lost; hosts and owners must then give their addresses again")
+	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, _ []string) error {
+		readers, err := f.keysAtHand(o, *with)
+		if err != nil {
+			return err
+		}
+		ring, err := operator.OpenRing(cmd.Context(), o.Client, readers...)
+		if isLocked := errors.Is(err, operator.ErrNotReader); isLocked && !*lost {
+			return fmt.Errorf("the keys at hand %w: give the spare key or the last payer's with --with; if all are lost, give --lost", err)
+		} else if !isLocked && err != nil {
+			return err
+		}
+		key, err := f.nextKey(cmd, o, ring)
+		if err != nil {
+			return err
+		}
+		if err := o.SetAddressKey(cmd.Context(), key); err != nil {
+			return err
+		}
+		_, err = fmt.Fprint(cmd.OutOrStdout(), describeReaders(key))
+		return err
+	})
+	return cmd
+}
+
+func (f *rekeying) sparePath() string { return cmp.Or(f.spare, f.network.beside().SpareKey()) }
+
+// keysAtHand returns the secrets that may open the address key in force.
+func (f *rekeying) keysAtHand(o operator.Operator, paths []string) (found []ed25519.PrivateKey, _ error) {
+	spare, _ := signing.ReadKey(f.sparePath()) // nextKey reports one that cannot be read
+	for _, key := range []signing.Key{spare, o.Key()} {
+		if key.Private != nil {
+			found = append(found, key.Private)
+		}
+	}
+	for _, path := range paths {
+		key, err := keys.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, key)
+	}
+	return found, nil
+}
+
+// firstKey returns a network's first address key, or nil if it has one or takes none.
+func (f *rekeying) firstKey(cmd *cobra.Command, o operator.Operator) (*pb.AddressKey, error) {
+	lacks, err := o.LacksAddressKey(cmd.Context())
+	if err != nil || !lacks {
+		return nil, err
+	}
+	return f.nextKey(cmd, o, address.OpenRing(nil))
+}
+
+func (f *rekeying) nextKey(cmd *cobra.Command, o operator.Operator, ring *address.Ring) (*pb.AddressKey, error) {
+	spare, err := signing.ReadKey(f.sparePath())
+	if errors.Is(err, fs.ErrNotExist) && f.spare == "" {
+		spare, err = makeSpare(cmd, f.sparePath())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--spare: %w", err)
+	}
+	if spare.Joint != nil {
+		return nil, errors.New("--spare: a joint key has no secret, and so can read nothing")
+	}
+	return o.NextAddressKey(cmd.Context(), ring, spare.Public)
+}
+
+func makeSpare(cmd *cobra.Command, path string) (signing.Key, error) {
+	key, err := keys.LoadOrGenerate(path)
+	if err != nil {
+		return signing.Key{}, err
+	}
+	cmd.PrintErrf("Made %s, which reads hosts' addresses if the payer's key is lost. Keep it as you keep the operator's key.\n", path)
+	return signing.AtHand(key), nil
+}
+
+// describeReaders says nothing if there is no key.
+func describeReaders(key *pb.AddressKey) string {
+	if key == nil {
+		return ""
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "New addresses are encrypted to address key %d, which only these keys can open:\n", key.GetNumber())
+	for _, c := range key.GetCopies() {
+		fmt.Fprintf(&text, "  %x\n", c.GetReader())
+	}
+	return text.String()
+}

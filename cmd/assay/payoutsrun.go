@@ -1,0 +1,146 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/payout"
+	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/storage/disk"
+)
+
+const (
+	// exitUnfinished means that a debit is neither sent, pending nor returned.
+	exitUnfinished = 4
+	// mostUnfinished is how many of those a run names. The folder has them all.
+	mostUnfinished = 50
+)
+
+const payoutsRunHelp = `Finish every earlier payout in the folder, and then pay all that is due. Run it from a timer.
+It may be killed at any moment. PROGRAM is yours, and is called in two ways:
+
+  PROGRAM send     reads lines of ID,ACCOUNT,AMOUNT,ADDRESS, and hands each to the bank,
+                   unless that has the ID already
+  PROGRAM report   reads a line for each ID, and prints ID,STATE,AMOUNT for each that the bank has;
+                   STATE is pending, sent or returned
+
+Only the report counts. What it lacks is sent again, and what is returned goes back to its account.
+
+It exits with 0 if every debit is sent or returned, and with 1 if some are pending at the bank.
+It exits with 2 if no new payout could begin, with 3 if the keepers gave no answer or another run
+has the folder, and with 4 if a debit is unsent or the bank disagrees with it.`
+
+func payoutsRunCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "run --bank PROGRAM --payments-key FILE", Short: "Pay all that is due exactly once, through your bank's program",
+		Long: payoutsRunHelp, Args: cobra.NoArgs,
+	}
+	f, flags := &operating{network: networkFlag(cmd)}, cmd.Flags()
+	var config payout.Config
+	flags.StringVar(&config.Dir, "dir", "payouts", "the `folder` that keeps the payouts")
+	flags.StringVar(&config.Bank.Program, "bank", "", "the `program` that talks to your bank")
+	flags.DurationVar(&config.Bank.Timeout, "bank-timeout", time.Hour, "stop a call of that program after this long")
+	flags.StringVar(&f.paymentsKeyFile, "payments-key", "", "the `file` of the key that debits, and reads addresses")
+	bounceKey := flags.String("bounce-key", "", "the `file` of a key that may reward, which credits what the bank returns")
+	flags.Uint64Var(&config.Least, "min", 1, "leave smaller amounts for later")
+	flags.DurationVar(&config.Watch, "watch", 30*24*time.Hour, "for how long to ask the bank whether a sent payment has come back")
+	returnTo := flags.StringArray("return-to", nil, "credit a returned payment to another account, as `ID=ACCOUNT`")
+	flags.BoolVar(&config.Reconcile, "reconcile", false, "debit again what the record has lost, and read back what the folder has lost")
+	metricsFile := flags.String("metrics-file", "", "write metrics to this `file`, for node_exporter's textfile collector")
+	debitKeepersFlag(cmd, &f.debitKeepers)
+	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("bank"), cmd.MarkFlagRequired("payments-key")))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return f.connect(cmd, f.paymentsKeyFile, false, func(o operator.Operator) error {
+			config.Payer, config.Bank.Log = o, cmd.ErrOrStderr()
+			if err := completePayouts(&config, *bounceKey, *returnTo); err != nil {
+				return err
+			}
+			return runPayouts(cmd, config, *metricsFile)
+		})
+	}
+	return cmd
+}
+
+// completePayouts adds what the other flags say, and refuses what no run could work with.
+func completePayouts(config *payout.Config, bounceKey string, returnTo []string) error {
+	switch _, err := exec.LookPath(config.Bank.Program); {
+	case err != nil:
+		return fmt.Errorf("--bank takes the path of a program, with no arguments: %w", err)
+	case config.Payer.Key().Private == nil:
+		return errors.New("--payments-key takes the file of a secret key")
+	case config.Bank.Timeout <= 0 || config.Watch < 0:
+		return errors.New("--bank-timeout must be above 0, and --watch cannot be below it")
+	}
+	config.ReturnTo = map[string]string{}
+	for _, text := range returnTo {
+		id, account, _ := strings.Cut(text, "=")
+		if id == "" || account == "" {
+			return fmt.Errorf("--return-to takes ID=ACCOUNT, not %q", text)
+		}
+		config.ReturnTo[id] = account
+	}
+	if bounceKey == "" {
+		return nil
+	}
+	key, err := keys.Load(bounceKey)
+	if err == nil {
+		config.Returner = new(config.Payer.With(signing.AtHand(key)))
+	}
+	return err
+}
+
+func runPayouts(cmd *cobra.Command, config payout.Config, metricsFile string) error {
+	report, err := payout.Run(cmd.Context(), config)
+	switch {
+	case errors.Is(err, disk.ErrLocked):
+		return exitError{exitUnavailable, err}
+	case errors.Is(err, context.Canceled):
+		return errInterrupted
+	case client.Retryable(err):
+		report.Stopped = err
+	case err != nil:
+		report.Unfinished = append([]error{err}, report.Unfinished...)
+	}
+	if metricsFile != "" && !report.DueSince.IsZero() {
+		report.Stopped = errors.Join(report.Stopped, report.WriteMetrics(metricsFile))
+	}
+	for _, note := range report.Notes {
+		cmd.PrintErrln(note)
+	}
+	cmd.PrintErr(describeWithheld(report.Withheld))
+	_, unprinted := fmt.Fprintf(cmd.OutOrStdout(), "Debited %s. Sent %s. Returned %s. Pending %s.\n",
+		describeSum(report.Debited), describeSum(report.Sent), describeSum(report.Returned), describeSum(report.Pending))
+	return cmp.Or(outcomeOfPayouts(report), unprinted)
+}
+
+func describeSum(s payout.Sum) string { return fmt.Sprintf("%d (payments: %d)", s.Amount, s.Payments) }
+
+func outcomeOfPayouts(report payout.Report) error {
+	named := report.Unfinished[:min(len(report.Unfinished), mostUnfinished)]
+	switch {
+	case len(named) > 0:
+		// The causes are only text here, so that none decides the exit code.
+		text := errors.Join(errors.Join(named...), report.Stopped).Error()
+		if more := len(report.Unfinished) - len(named); more > 0 {
+			text += fmt.Sprintf("\nand %d more", more)
+		}
+		return exitError{exitUnfinished, errors.New("UNFINISHED:\n" + text)}
+	case client.Retryable(report.Stopped):
+		return exitError{exitUnavailable, errors.New("the next run goes on from here: " + report.Stopped.Error())}
+	case report.Stopped != nil:
+		return exitError{exitBadInput, report.Stopped}
+	case report.Pending.Payments > 0:
+		return exitError{exitBadAnswer, errors.New("the bank has yet to send what is pending")}
+	}
+	return nil
+}

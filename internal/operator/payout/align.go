@@ -1,0 +1,146 @@
+package payout
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// The record loses debits if its network is founded from too early a backup, and the folder if it is put back from a copy.
+// Either looks just like a wrong network file or a wrong folder, so a run mends neither until the operator says so.
+
+// ErrMismatch means that the record and the folder do not have the same debits. Nothing more is paid until they do.
+var ErrMismatch = errors.New("the folder and the record differ")
+
+const adviceOnLostDebit = `If this is the right network, it was founded from a backup that lacks the debit. Found it again from a later one, or
+with --survivor. If there is neither, repeat the lost credits under their IDs, and credit the lost rewards with --earnings.
+Then run this once with --reconcile, which debits just what was debited before`
+
+const adviceOnLostPayout = `If another folder pays this network, use only that one. If this one is new or an old copy, put back the latest
+copy. Then run this once with --reconcile, which reads the rest from the record, and asks the bank what became of it`
+
+// alignWithRecord makes sure that the record has the folder's debits, and the folder the record's.
+func (r *run) alignWithRecord(ctx context.Context) error {
+	all, err := r.folder.headings()
+	if err != nil {
+		return err
+	}
+	for _, h := range all {
+		r.last = max(r.last, h.Number)
+		if !h.Debited || h.Network == r.network {
+			continue
+		}
+		if err := r.confirm(ctx, h); err != nil {
+			return err
+		}
+	}
+	next := r.last + 1
+	if r.Reconcile && len(all) > 0 && !all[len(all)-1].Debited {
+		next = max(r.last, 1) // another folder may have used this number for other rows
+	}
+	err = r.findLost(ctx, next)
+	if client.Retryable(err) {
+		r.stop(err) // what is debited can still be sent
+		return nil
+	}
+	return err
+}
+
+// confirm holds a payout that another network has debited to this one's record, with all its returns.
+func (r *run) confirm(ctx context.Context, h heading) error {
+	p, err := r.folder.load(h)
+	if err != nil {
+		return err
+	}
+	if err := r.debitAsBefore(ctx, p); err != nil {
+		return err
+	}
+	// A later payout may have paid what these credits return, so they are repeated before its debit is.
+	for _, m := range p.in(returned) {
+		m.State = bounced
+	}
+	p.Network = r.network
+	if err := r.folder.save(p); err != nil {
+		return err
+	}
+	before := r.Returned
+	err = r.giveBack(ctx, p)
+	r.Returned = before
+	return err
+}
+
+func (r *run) debitAsBefore(ctx context.Context, p *payout) error {
+	if p.Rows == 0 {
+		return nil
+	}
+	paid := operator.Receipt{ID: p.ID, Rows: rowsOf(p.taken())}
+	if p.GuessedID || !r.Reconcile {
+		paid.ID = "" // a receipt with no ID only repeats a debit that the record has
+	}
+	_, err := r.Payer.DebitAsBefore(ctx, p.ID, rowsOf(p.payments), operator.DebitDue, paid)
+	switch {
+	case err == nil || client.Retryable(err):
+		return err
+	case errors.Is(err, operator.ErrOtherReceipt):
+		return fmt.Errorf("%w: this network lacks the debit %q of %s\n%s", ErrMismatch, p.ID, r.folder.pathOf(p.heading), adviceOnLostDebit)
+	}
+	return fmt.Errorf("%w: the debit %q cannot be repeated: %w\n%s", ErrMismatch, p.ID, err, adviceOnLostDebit)
+}
+
+// findLost looks for payouts on the record from a number on.
+func (r *run) findLost(ctx context.Context, number uint64) error {
+	for ; ; number++ {
+		past, err := r.Payer.PastDebit(ctx, numberedID(number))
+		if err != nil || past == nil {
+			return err
+		}
+		if !r.Reconcile {
+			return fmt.Errorf("%w: %s lacks the payout %q\n%s", ErrMismatch, r.Dir, numberedID(number), adviceOnLostPayout)
+		}
+		p, err := r.readBack(ctx, number, past)
+		if err != nil {
+			return fmt.Errorf("%w: the payout %q cannot be read until its epoch %d has settled: %w", ErrMismatch, numberedID(number), past.GetEpoch(), err)
+		}
+		p.Debited, p.Network = true, r.network
+		if err := r.folder.save(p); err != nil {
+			return err
+		}
+		r.last = number
+	}
+}
+
+// readBack makes a payout of a debit on the record.
+func (r *run) readBack(ctx context.Context, number uint64, past *pb.PastOrder) (*payout, error) {
+	if past.GetEpoch() == 0 {
+		r.unfinished("the payout %q was an earlier network's, so no run can check it: compare that network's statements with the bank's", numberedID(number))
+		return &payout{heading: heading{ID: numberedID(number), Number: number}}, nil
+	}
+	rows, at, err := r.Payer.RowsOfDebit(ctx, past)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(rows, func(row weights.Amount) bool { return row.Amount == 0 || !row.Earnings && row.Address == "" }) {
+		r.Notes = append(r.Notes, fmt.Sprintf("The order %q is no payout, and is passed over.", past.GetId()))
+		return &payout{heading: heading{ID: numberedID(number), Number: number}}, nil
+	}
+	p := newPayout(number, rows, nil, at)
+	p.LastSent = at
+	known := debited
+	if !r.isWatched(p.heading) {
+		known = sent // the bank may have forgotten such old IDs, and would pay them again
+		r.Notes = append(r.Notes, fmt.Sprintf("The payout %q is older than --watch, and is taken to be sent.", p.ID))
+	}
+	for _, m := range p.payments {
+		m.State = known
+	}
+	for _, i := range past.GetShort() {
+		p.payments[i].State = short
+	}
+	return p, nil
+}

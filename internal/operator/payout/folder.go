@@ -1,0 +1,143 @@
+package payout
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/storage/disk"
+)
+
+const (
+	fileFormat = 1
+	fileSuffix = ".payout"
+	// caughtUpFile has the last time at which all that could be paid was in some payout.
+	caughtUpFile = "caught-up"
+	// The files have addresses, so only their owner may read them.
+	fileMode = 0o600
+)
+
+// folder is the path of one that has a file for each payout: a line of JSON for its heading, and one for each payment.
+type folder string
+
+func (f folder) path(name string) string { return filepath.Join(string(f), name) }
+
+func (f folder) pathOf(h heading) string {
+	if h.Number == 0 {
+		return f.path(fmt.Sprintf("script-%.8x%s", sha256.Sum256([]byte(h.ID)), fileSuffix))
+	}
+	return f.path(fmt.Sprintf("%08d%s", h.Number, fileSuffix))
+}
+
+// headings returns those of all payouts, oldest first.
+func (f folder) headings() (all []heading, _ error) {
+	entries, err := os.ReadDir(string(f))
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if !strings.HasSuffix(entry.Name(), fileSuffix) {
+			continue
+		}
+		p, err := readPayout(f.path(entry.Name()), false)
+		if err != nil {
+			return nil, err
+		}
+		if want := f.pathOf(p.heading); want != f.path(entry.Name()) {
+			return nil, fmt.Errorf("%s has the payout %q, whose file must be %s", f.path(entry.Name()), p.ID, want)
+		}
+		all = append(all, p.heading)
+	}
+	slices.SortFunc(all, func(a, b heading) int { return cmp.Or(cmp.Compare(a.Number, b.Number), a.Made.Compare(b.Made)) })
+	return all, nil
+}
+
+func (f folder) load(h heading) (*payout, error) { return readPayout(f.pathOf(h), true) }
+
+func readPayout(path string, withPayments bool) (*payout, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	p, lines := new(payout), json.NewDecoder(file)
+	if err := lines.Decode(&p.heading); err != nil {
+		return nil, errDamaged(path, err)
+	}
+	if p.Format != fileFormat {
+		return nil, fmt.Errorf("%s has format %d, and this program reads format %d", path, p.Format, fileFormat)
+	}
+	for withPayments && len(p.payments) < p.Rows {
+		m := new(payment)
+		if err := lines.Decode(m); err != nil {
+			return nil, errDamaged(path, err)
+		}
+		if !slices.Contains([]state{planned, short, debited, pending, sent, bounced, returned}, m.State) || (m.State == planned) == p.Debited {
+			return nil, errDamaged(path, fmt.Errorf("payment %s cannot be %q", m.ID, m.State))
+		}
+		p.payments = append(p.payments, m)
+	}
+	return p, nil
+}
+
+func errDamaged(path string, err error) error {
+	return fmt.Errorf("%s is damaged, so put back a copy of it, however old: %w", path, err)
+}
+
+// save replaces a payout's file, atomically and durably.
+func (f folder) save(p *payout) error {
+	p.Format, p.Rows = fileFormat, len(p.payments)
+	p.Finished = p.Debited && !slices.ContainsFunc(p.payments, (*payment).isOpen)
+	var text bytes.Buffer
+	lines := json.NewEncoder(&text)
+	err := lines.Encode(p.heading)
+	for _, m := range p.payments {
+		err = cmp.Or(err, lines.Encode(m))
+	}
+	if err != nil {
+		return err
+	}
+	return disk.Replace(f.pathOf(p.heading), text.Bytes(), fileMode)
+}
+
+// caughtUp returns the time in caughtUpFile. A new folder starts with the present.
+func (f folder) caughtUp() (at time.Time, _ error) {
+	text, err := os.ReadFile(f.path(caughtUpFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		at = time.Now()
+		return at, f.setCaughtUp(at)
+	}
+	if err == nil {
+		err = at.UnmarshalText(bytes.TrimSpace(text))
+	}
+	if err != nil {
+		return at, fmt.Errorf("%s, which is safe to delete: %w", f.path(caughtUpFile), err)
+	}
+	return at, nil
+}
+
+func (f folder) setCaughtUp(at time.Time) error {
+	return disk.Replace(f.path(caughtUpFile), []byte(at.UTC().Format(time.RFC3339Nano)+"\n"), fileMode)
+}
+
+// ReceiptIn returns what the keepers have confirmed of the payout in a file. That has no ID for any other file, or if the debit is in doubt.
+func ReceiptIn(path string) (operator.Receipt, error) {
+	if !strings.HasSuffix(path, fileSuffix) {
+		return operator.Receipt{}, nil
+	}
+	p, err := readPayout(path, true)
+	if err != nil || !p.Debited || p.GuessedID {
+		return operator.Receipt{}, err
+	}
+	return operator.Receipt{ID: p.ID, Rows: rowsOf(p.taken())}, nil
+}
