@@ -19,7 +19,7 @@ import (
 // faultyBatch returns a batch that only the faulty keeper has signed.
 func faultyBatch(t testing.TB, n *ledgertest.Net, witnesses []*pb.Witness, commands ...*pb.Command) *pb.Batch {
 	t.Helper()
-	batch := &pb.Batch{Version: protocol.Version, Keeper: faultyKeeper, Commands: commands, Witnesses: witnesses}
+	batch := &pb.Batch{Version: ledgertest.Rules(), Keeper: faultyKeeper, Commands: commands, Witnesses: witnesses}
 	accept(t, ledger.Result{Err: ledgertest.Keeper(n.Operator.Network, faultyKeeper).SignBatch(batch)})
 	return batch
 }
@@ -195,7 +195,7 @@ func busyBatch(t *testing.T) (*ledgertest.Net, *pb.Batch) {
 	h, opened := n.Hosts[0], n.Open().Standing(n.Hosts[1].Public()).GetClaimIndex()
 	opening, err := ledger.NewVerifier(n.Network).Verify(h.OpeningCommand())
 	accept(t, ledger.Result{Err: err})
-	batch := &pb.Batch{Version: protocol.Version, Keeper: faultyKeeper, Nonce: 1, Commands: []*pb.Command{
+	batch := &pb.Batch{Version: ledgertest.Rules(), Keeper: faultyKeeper, Nonce: 1, Commands: []*pb.Command{
 		claim, opening.Command(), h.BallotCommand(h.BallotOf(first, h.Votes(first, n.Honest)[:2]...)), n.Ruling(opened, faultyKeeper, span(3, 9)),
 		{Kind: &pb.Command_Call{Call: &pb.Call{Epoch: 1, Keeper: faultyKeeper, Claims: []uint32{opened}}}},
 		{Kind: &pb.Command_Share{Share: &pb.Share{Epoch: 2, Keeper: faultyKeeper, Generation: 1, Purpose: pb.Purpose_PURPOSE_SEED}}},
@@ -264,7 +264,7 @@ func BenchmarkTrust(b *testing.B) {
 	const hosts = 128
 	n := ledgertest.New(b, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, hosts)})
 	timeBatch := func(name string, commands []*pb.Command) {
-		entry := &pb.Entry{Batch: &pb.Batch{Version: protocol.Version, Keeper: 1, Commands: commands}}
+		entry := &pb.Entry{Batch: &pb.Batch{Version: ledgertest.Rules(), Keeper: 1, Commands: commands}}
 		accept(b, ledger.Result{Err: ledgertest.SignBatch(n.Operator.Network, n.Open().Roster(), entry.GetBatch())})
 		b.Run(name+"/sign", func(b *testing.B) {
 			for b.Loop() {

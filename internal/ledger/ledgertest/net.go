@@ -121,7 +121,7 @@ func New(tb testing.TB, c Config) *Net {
 	var err error
 	n.Genesis, err = ledger.Genesis(params, roster, accounts, 0)
 	n.must(err)
-	n.Genesis.Module, n.Genesis.Version = c.Module, cmp.Or(c.Rules, protocol.Version)
+	n.Genesis.Module, n.Genesis.Version = c.Module, cmp.Or(c.Rules, Rules())
 	n.Start(c.Name)
 	return n
 }

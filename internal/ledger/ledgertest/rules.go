@@ -1,12 +1,26 @@
 package ledgertest
 
 import (
+	"flag"
 	"fmt"
 	"testing"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
+
+var newest = flag.Uint("newest-rules", protocol.Version, "found networks under this `version` of the rules, unless a test names another")
+
+// Rules is the version that a network is founded under, if its Config names none.
+func Rules() uint32 { return uint32(*newest) } //nolint:gosec // a flag of tests
+
+// Since skips a test of something that came with a version of the rules, if -newest-rules is earlier.
+func Since(tb testing.TB, version uint32) {
+	tb.Helper()
+	if Rules() < version {
+		tb.Skipf("it needs rules %d", version)
+	}
+}
 
 // EachRules runs a test under each version of the rules from first to the newest. It gives the version for Config.Rules.
 func EachRules(t *testing.T, first uint32, test func(t *testing.T, rules uint32)) {
