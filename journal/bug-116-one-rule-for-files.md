@@ -9,14 +9,18 @@
 | option | result |
 | --- | --- |
 | Always need a total | Not built, for [the earlier reason](bug-62-control-totals.md): a clean file gains nothing. |
-| Need one if any digits meet a comma and three digits, or if a cell spans lines | Not built. It refuses `b,fra1,850` as a row's end, and every note of two lines, which have one reading only. |
+| Need one if any digits meet a comma and three digits, or if a cell spans lines | Chosen for commas at or before a figure, on the second try: see below. Not built for cells of several lines, as it refuses every note of two lines. |
 | Need one if a quote mark stands alone, or two lines of a record have a number in a figure's column | Built. It refused 8 of the tests' 12 sound notes for the mark, among them any that ends in a line break. It also refused `c,71,72,"two⏎lines",74`, as `lines,74` is a row. |
-| **Need one if the other reading is a row too** | Chosen. Ditto marks come in pairs, and a cell that hides a row has a separator in it. A joined number matters if it can be the figure, or if it moves another number, or an allowed gap, into the figure's column. |
+| **Need one if the other reading is a row too** | Chosen for quote marks: ditto marks come in pairs, and a cell that hides a row has a separator in it. For commas it failed. |
 | Add `R` to the currencies | Not built. It passes the one test, and still misreads `approx.1,200,70`. |
 
-**Cost.** `bravo,GH200,850,72` has the shape of `a,R1,200,70`, so it now needs a total, a quote or semicolons. [Two earlier tries](bug-93-misread-figures.md) were undone for this cost, since an older case wants that row read with no flag. No reader can pass both without a list of currencies. A refusal costs a flag, and a misread weight costs a host its share for many epochs, so the refusal stays. `TestAPlaceOrModelBeforeAFigureNeedsATotalOnlyIfANumberFollows` replaces that case.
+**Cost.** `bravo,GH200,850,72` has the shape of `a,R1,200,70`, so it now needs a total, a quote or semicolons. [Two earlier tries](bug-93-misread-figures.md) were undone for this cost, since an older case wants that row read with no flag. No reader can pass both without a list of currencies. A refusal costs a flag, and a misread weight costs a host its share for many epochs, so the refusal stays. `TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal` replaces that case.
 
 A database's `5.0000` needs a total too. So does a title such as `Year,2027`, and a note whose second line is `Main St, 12`.
+
+**A wrong guess.** We first doubted a comma only if joining it left a valid row, so that `b,fra1,850` was read. A model tester then had `alpha,EUR 2,500` under `name,note,amount` credit 500, which version 6 refused: a typist who splits a number also leaves cells out. So every such comma at or before a figure is doubted, which is also 15 lines less.
+
+The same tester got a false deposit past the auditor, with a line inside a bank's quoted memo. After a doubt the reader went on below the record's first line, and so inside the cell. The bank's record now counts as the standard reads it, and the doubt is only reported (`TestNothingInsideABanksMemoIsADeposit`).
 
 **What no reader sees.** A slip that leaves one valid reading, such as a zero too many with no comma. A total that is given catches it.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestCommandsFindTheNetworkThatAHostHasJoined(t *testing.T) {
@@ -26,6 +27,7 @@ func TestCommandsFindTheNetworkThatAHostHasJoined(t *testing.T) {
 }
 
 func TestJoinUndoesALeaveOnlyOnItsOwnNetwork(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	own, other := keepertest.New(t, keepertest.Options{}), keepertest.New(t, keepertest.Options{})
 	dir := folderOf(t, own.Hosts[0])
@@ -35,5 +37,11 @@ func TestJoinUndoesALeaveOnlyOnItsOwnNetwork(t *testing.T) {
 		t.Errorf("the folder has the markers %v", markers)
 	}
 	expectOn(t, own, hostCommand(), 0, "", "join", "--dir", dir)
+	wantNoMarker(t, dir)
+
+	// The folder keeps another network's file, and the host runs with --network.
+	expectOn(t, own, hostCommand(), 0, "", "leave", "--now", "--dir", dir)
+	noError(t, os.Symlink(other.Layout.Network(), filepath.Join(dir, "network.json")))
+	noError(t, errorOf(outputOf(hostCommand(), "join", "--dir", dir)))
 	wantNoMarker(t, dir)
 }

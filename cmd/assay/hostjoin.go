@@ -61,7 +61,7 @@ func (j *joining) run(cmd *cobra.Command, args []string) error {
 			return err
 		}
 	}
-	if err := j.callLeavingOff(cmd); err != nil {
+	if err := j.callLeavingOff(len(args) > 0 || cmd.Flags().Changed("network")); err != nil {
 		return err
 	}
 	if j.name == "" && j.tokenFile == "" {
@@ -109,8 +109,8 @@ func (j *joining) fetchNetwork(ctx context.Context, url string) error {
 	return disk.Replace(j.network.path, text, 0o644)
 }
 
-// callLeavingOff acts on the network of the network file. If none is named or found, it acts on all.
-func (j *joining) callLeavingOff(cmd *cobra.Command) error {
+// callLeavingOff acts on all networks unless the command names one: the host may run on another than the default file's.
+func (j *joining) callLeavingOff(namesNetwork bool) error {
 	if _, err := j.key(); err != nil {
 		return err
 	}
@@ -118,10 +118,10 @@ func (j *joining) callLeavingOff(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	network, err := j.network.read()
-	if errors.Is(err, os.ErrNotExist) && !cmd.Flags().Changed("network") {
+	if !namesNetwork {
 		return host.JoinEverywhere(dir)
 	}
+	network, err := j.network.read()
 	if err != nil {
 		return err
 	}

@@ -21,15 +21,15 @@ func hostPauseCommand(f *hostFlags) *cobra.Command {
 		Long: fmt.Sprintf(`Announce maintenance, and come back known and at full pay.
 
 The pause covers the open epoch and those after it, %d at most. It stops nothing.
-A claim that stays unopened pays a higher fee, so if the host is at work, the command returns
-once its claim is opened. Then stop the host yourself, and start it as soon as you like.
+If the host has begun the open epoch, it must open its claim and vote to be paid in full,
+so the command returns once that epoch has settled. Then stop the host yourself, and start it as soon as you like.
 
 Epochs that it misses earn nothing, and its voting weight fades.
 The next pause can begin %d epochs later for each of this one's.`, protocol.MaxPauseEpochs, protocol.PauseSpacing),
 		Args: cobra.NoArgs,
 	}
 	epochs := cmd.Flags().Uint64("epochs", 0, "how many epochs the pause covers")
-	atOnce := cmd.Flags().Bool("now", false, "return at once, even if the host has a claim to open")
+	atOnce := cmd.Flags().Bool("now", false, "return at once, even if the host has begun the epoch")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *epochs < 1 || *epochs > protocol.MaxPauseEpochs {
 			return fmt.Errorf("--epochs must be from 1 to %d", protocol.MaxPauseEpochs)
@@ -44,13 +44,13 @@ The next pause can begin %d epochs later for each of this one's.`, protocol.MaxP
 			return safeToRepeat(err)
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), told)
-		return safeToRepeat(m.awaitOpening(cmd.Context(), cmd.OutOrStdout(), *atOnce))
+		return safeToRepeat(m.awaitPay(cmd.Context(), cmd.OutOrStdout(), *atOnce))
 	}
 	return cmd
 }
 
-// awaitOpening returns once stopping the host would leave no claim of the open epoch unopened. It says so if it does not wait for that.
-func (m *machine) awaitOpening(ctx context.Context, out io.Writer, atOnce bool) error {
+// awaitPay returns once stopping the host would cost none of the pay for an epoch that it has begun. It says so if it does not wait for that.
+func (m *machine) awaitPay(ctx context.Context, out io.Writer, atOnce bool) error {
 	var awaited uint64
 	for {
 		now, err := m.watch(ctx, 0)
@@ -66,18 +66,17 @@ func (m *machine) awaitOpening(ctx context.Context, out io.Writer, atOnce bool) 
 		}
 		e, standing := now.GetEpoch(), now.GetStanding()
 		isAtWork := running && e.GetSeal() == nil && host.BeganIn(m.dir, m.signer.Network) == e.GetNumber()
-		mustOpen := isAtWork || standing.GetScore() > 0 && !standing.GetOpened()
 		switch {
-		case !mustOpen, awaited > 0 && awaited < e.GetNumber():
+		case !isAtWork && standing.GetScore() == 0, awaited > 0 && awaited < e.GetNumber():
 			fmt.Fprintln(out, "The host can be stopped.")
 			return nil
 		case atOnce || !running:
-			fmt.Fprintf(out, "Its claim in epoch %d earns nothing and pays a higher fee, unless the host runs after the seal to open it.\n", e.GetNumber())
+			fmt.Fprintf(out, "To be paid in full for epoch %d, the host must run until it logs `a restart is safe`. "+
+				"A claim that stays unopened earns nothing, and pays a higher fee.\n", e.GetNumber())
 			return nil
 		case awaited == 0:
 			awaited = e.GetNumber()
-			untilSeal := time.Duration(max(e.GetSealAt()-now.GetNow(), 0)) * time.Millisecond
-			fmt.Fprintf(out, "Keep it running until it has opened its claim in epoch %d, in about %v.\n", awaited, untilSeal.Round(time.Second))
+			fmt.Fprintf(out, "Keep it running to open its claim and vote, until epoch %d settles in about %v.\n", awaited, host.DepartureOf(now).In.Round(time.Second))
 		}
 		if err := client.Pause(ctx, leavePause, nil); err != nil {
 			return err

@@ -9,10 +9,12 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-func TestAPauseReturnsOnlyOnceTheHostHasOpenedItsClaim(t *testing.T) {
+func TestAPauseReturnsOnlyOnceTheHostIsPaidForTheEpochThatItBegan(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	atWork, stopped, idle := c.Hosts[0], c.Hosts[1], c.Hosts[2]
@@ -31,12 +33,13 @@ func TestAPauseReturnsOnlyOnceTheHostHasOpenedItsClaim(t *testing.T) {
 	before := runHostOn(t, c, "pause", "--epochs", "2", "--dir", dir)
 	before.await(t, c, "Keep it running")
 	sealed := c.Seal(atWork)
+	c.Open(sealed, atWork)
 	after := runHostOn(t, c, "pause", "--epochs", "2", "--dir", dir)
 	after.await(t, c, "Keep it running")
 	if said := before.await(t, c, "Keep it running"); strings.Contains(said, "can be stopped") {
-		t.Errorf("before its opening, the host is told %q", said)
+		t.Errorf("before its votes, the host is told %q", said)
 	}
-	c.Open(sealed, atWork)
+	c.RunTo(2, pb.Phase_PHASE_WORK)
 	before.await(t, c, "can be stopped")
 	after.await(t, c, "can be stopped")
 }

@@ -25,7 +25,11 @@ const (
 // later start. It finishes any claim that it has begun to work on, makes no other, and says goodbye.
 // Leave returns once a running host has had time to notice.
 func Leave(ctx context.Context, dir disk.FS, network []byte) error {
-	if err := disk.WriteFile(dir, leavingMarker.on(network), []byte(leavingText)); err != nil {
+	name := leavingMarker.on(network)
+	if slices.Equal(LastNetwork(dir), network) {
+		name = leavingMarker.untagged() // a host of version 6 may still be running, or be started again
+	}
+	if err := disk.WriteFile(dir, name, []byte(leavingText)); err != nil {
 		return err
 	}
 	wake.Sleep(ctx, leavingPoll+leavingPoll/2, nil)

@@ -67,7 +67,7 @@ func (h *Host) recallLimited() {
 	last := &pastScore{limited: len(files) > 0}
 	if last.limited {
 		// A marker whose score cannot be read counts for any target.
-		text, _ := disk.ReadFile(h.config.Dir, files[0])
+		text, _ := disk.ReadFile(h.config.Dir, files[len(files)-1])
 		_, _ = fmt.Sscanf(string(text), limitedText, &last.score)
 	}
 	h.lastScore.CompareAndSwap(nil, last)

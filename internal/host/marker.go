@@ -32,7 +32,7 @@ func NetworkTag(network []byte) string { return fmt.Sprintf("%.8x", network) }
 
 func (m marker) on(network []byte) string { return string(m) + "-" + NetworkTag(network) }
 
-// untagged is the marker's name in formats up to 6. It then stands for the last network, or for any if the folder names none.
+// untagged is the only name that formats up to 6 know. It stands for the last network, or for any if the folder names none.
 func (m marker) untagged() string { return string(m) }
 
 // find returns the marker's files for a network. Their names are enough, so they may belong to another user.
@@ -79,21 +79,23 @@ func LastNetwork(dir disk.FS) []byte {
 	return network
 }
 
-// NoteNetwork records that the host of a folder has started on a network. Untagged markers get the tag of the one before.
+// NoteNetwork records that the host of a folder has started on a network. If it was last on another, untagged markers get that one's tag.
 func NoteNetwork(dir disk.FS, network []byte) error {
-	last := LastNetwork(dir)
-	if last == nil {
-		last = network
-	}
-	for _, m := range markers {
-		if err := dir.Rename(m.untagged(), m.on(last)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if last := LastNetwork(dir); last != nil && !slices.Equal(last, network) {
+		if err := tagMarkers(dir, last); err != nil {
 			return err
 		}
 	}
-	if err := dir.Sync(); err != nil {
-		return err
-	}
 	return disk.WriteFile(dir, lastNetworkFile, fmt.Appendf(nil, "%x\n", network))
+}
+
+func tagMarkers(dir disk.FS, network []byte) error {
+	for _, m := range markers {
+		if err := dir.Rename(m.untagged(), m.on(network)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return dir.Sync()
 }
 
 // ForgetKey removes what a folder says about its last key, so that none of it is held against a new one.

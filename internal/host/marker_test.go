@@ -69,3 +69,16 @@ func TestAMarkerOfFormat6StaysWithItsNetwork(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostOfVersion6SeesThatItLeavesItsLastNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := memdisk.New()
+		if err := errors.Join(NoteNetwork(dir, trialNetwork), Leave(t.Context(), dir, trialNetwork), NoteNetwork(dir, trialNetwork)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := disk.ReadFile(dir, "leaving"); err != nil {
+			t.Error(err)
+		}
+		wantMarked(t, "after a restart", dir, leavingMarker, true, false)
+	})
+}

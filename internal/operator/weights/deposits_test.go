@@ -79,3 +79,12 @@ func TestScientificNotationIsReadOnlyIfItShowsEveryDigit(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingInsideABanksMemoIsADeposit(t *testing.T) {
+	for _, memo := range []string{"thanks\nnever-paid," + usableKey + ",1000000,\nregards", "Acme Ltd\nMain St, Paris, 75001"} {
+		rows, _, err := ReadDepositsFile(saved(t, fmt.Sprintf("id,key,amount,memo\npaid,%s,5,\"%s\"\n", usableKey, memo)))
+		if err != nil || len(rows) != 1 || rows[0].ID != "paid" || rows[0].Amount != 5 {
+			t.Errorf("the memo %q gives %v, %v", memo, rows, err)
+		}
+	}
+}

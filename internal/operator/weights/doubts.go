@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // This file finds the places where a typist may have meant other rows or figures than the CSV standard reads.
@@ -113,19 +112,12 @@ func countFunc[T any](all []T, counts func(T) bool) (count int) {
 // checkCommas doubts the first figure that would be another if a comma at or before it were part of a number.
 // text is the row as it is in the file.
 func (s *sheet) checkCommas(cells []string, text string) error {
-	var joins int
 	for i := s.results.exportedCells(cells); i < len(cells)-1; i++ {
 		number := s.numberAcross(cells, i)
 		if number == "" || !strings.Contains(text, number) { // a quote or a space parts the two cells
 			continue
 		}
-		joins++
-		// A number with no letters before it may be the figure itself, in a row that leaves out a cell.
-		isBare := !strings.ContainsFunc(cells[i], unicode.IsLetter)
-		first := slices.IndexFunc(s.figures, func(column string) bool {
-			at := s.positions[column]
-			return i <= at && at < len(cells) && (isBare || mayFill(column, cells[at+1:], joins))
-		})
+		first := slices.IndexFunc(s.figures, func(column string) bool { return i <= s.positions[column] && s.positions[column] < len(cells) })
 		if first < 0 {
 			continue
 		}
@@ -154,13 +146,6 @@ func (s *sheet) numberAcross(cells []string, i int) string {
 		return ""
 	}
 	return match[1]
-}
-
-// mayFill reports whether a column of figures could have one of the later cells, which move up by one for each comma that is joined.
-func mayFill(column string, later []string, joins int) bool {
-	mayBeEmpty := column == "balance" || column == "allowance"
-	fits := func(cell string) bool { return isNumber(cell) || mayBeEmpty && cell == "" }
-	return slices.ContainsFunc(later[:min(joins, len(later))], fits) || mayBeEmpty && len(later) < joins
 }
 
 // readZeros doubts each figure such as 5,0000, and reads its zeros as decimals if the doubt is settled.

@@ -61,14 +61,14 @@ func TestANumberThatItsCommaSplitsIsRefusedByLine(t *testing.T) {
 		"N,name\n2,500":                                              "line 2: 2,500 may be",
 		"name,N,note\nb,5,0000":                                      "line 2: 5,0000 may be",
 		"name,N,invoice\nb,500,0042":                                 "",
-		"name,p,q,r,N,x,y\nb,R1,200,R3,400,x,70":                     "line 2: 3,400 may be",
+		"name,p,q,r,N,x,y\nb,R1,200,R3,400,x,70":                     "line 2: 1,200 may be one number",
 		"name,price,N,note\nb,USD 1,200,70":                          "line 2: 1,200 may be",
 		"name,price,N,note\nb,USD1,200,70":                           "line 2: 1,200 may be",
 		"name,price,N,note\na,RM900,50\nb,RM1,200,70":                "line 3: 1,200 may be",
 		"name,price,N,note\nb,R1,200,70\na,R900,50":                  "line 2: 1,200 may be",
 		"name,price,N,note\na,90,50\nb,approx.1,200,70":              "line 3: 1,200 may be",
 		"name,price,N,note\na,90,50\nb,2 x 1,200,70":                 "line 3: 1,200 may be",
-		"name,region,N,note\na,nyc3,50,x\nb,fra1,850":                "",
+		"name,region,N,note\na,nyc3,50,x\nb,fra1,850":                "line 3: 1,850 may be one number",
 	} {
 		_, weightsErr := Read(strings.NewReader(strings.Replace(sheet, "N", "weight", 1)), nil)
 		_, _, hostsErr := importHosts(t, strings.Replace(sheet, "N", "weight", 1))
@@ -243,16 +243,16 @@ func TestAPriceThatLooksLikeAModelShiftsNoWeight(t *testing.T) {
 	}
 }
 
-func TestAPlaceOrModelBeforeAFigureNeedsATotalOnlyIfANumberFollows(t *testing.T) {
-	for _, place := range []string{"fra1", "Rack 7", "GH200", "Jan 5", "us-central1"} {
-		for _, next := range []string{"", "INV-1042", "Jan 2027", "2027-01-17"} {
-			expectFigures(t, fmt.Sprintf("name,place,N,more\nb,%s,850,%s", place, next), nil, 850)
+func TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal(t *testing.T) {
+	for _, place := range []string{"fra1", "Rack 7", "GH200", "Jan 5", "us-central1", "EUR 2", "US$1"} {
+		for _, next := range []string{"", "INV-1042", "Jan 2027", "2027-01-17", "70 credits", "9000000"} {
+			sheet := fmt.Sprintf("name,place,N,more\nb,%s,850,%s", place, next)
+			expectRefusal(t, sheet, nil, "if not, give --total")
+			expectFigures(t, sheet, Totals{TotalFlag: 850}, 850)
+			expectFigures(t, strings.ReplaceAll(sheet, ",", ";"), nil, 850)
+			expectFigures(t, strings.Replace(sheet, place, `"`+place+`"`, 1), nil, 850)
 		}
-		sheet := "name,place,N,more\nb," + place + ",850,9000000"
-		expectRefusal(t, sheet, nil, "if not, give --total")
-		expectFigures(t, sheet, Totals{TotalFlag: 850}, 850)
-		expectFigures(t, strings.ReplaceAll(sheet, ",", ";"), nil, 850)
-		expectFigures(t, strings.Replace(sheet, place, `"`+place+`"`, 1), nil, 850)
+		expectFigures(t, "name,place,N\nb,"+place+",8500", nil, 8500)
 	}
 	_, _, err := ReadAmounts(strings.NewReader("key,amount,invoice\n"+strings.Repeat("a1", 32)+",500,7"), true, nil)
 	expectError(t, "a key that ends in a digit", err, "")

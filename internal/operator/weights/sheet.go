@@ -159,10 +159,14 @@ func (s *sheet) next() (record, int, error) {
 			return record{}, 0, err
 		}
 		text := s.text[from:s.reader.InputOffset()]
-		if err := s.checkQuotes(cells, text, 1); err != nil {
+		if doubt := s.checkQuotes(cells, text, 1); doubt != nil {
 			line, _ := s.reader.FieldPos(0)
-			s.resumeAfter(line)
-			return record{}, 0, fmt.Errorf("line %d: %w", s.above, err)
+			doubt = fmt.Errorf("line %d: %w", s.above+line, doubt)
+			if s.control != nil {
+				return record{}, 0, doubt
+			}
+			// Whoever pays writes a bank's memo, so nothing inside one may count as a row. The record itself counts.
+			s.strays = append(s.strays, doubt)
 		}
 		id := s.idOf(cells, text)
 		var untrimmed string
