@@ -89,6 +89,7 @@ func (p payer) finish() {
 // start begins a run. kill ends it with all its programs, and wait reports whether it succeeded.
 func (p payer) start() (kill func(), wait func() bool) {
 	shell := p.shell("pay")
+	shell.Stderr = p.t.Output()
 	get(0, shell.Start())
 	return func() { _ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }, func() bool { return shell.Wait() == nil }
 }

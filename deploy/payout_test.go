@@ -149,6 +149,7 @@ func TestAFolderThatLacksPayoutsPaysNothingUntilItIsReconciled(t *testing.T) {
 	p.Play()
 	p.wantExit("echo 1 >takes; pay", 4, "UNFINISHED")
 	p.wantExit("rm -r takes payouts; pay", 4, `lacks the payout "payouts run 1"`)
+	p.wantExit("pay --payments-key "+p.Layout.OperatorKey(), 4, `lacks the payout "payouts run 1"`)
 	p.wantExit("cp copy/* payouts; pay", 4, `lacks the payout "payouts run 2"`)
 	p.wantExit("pay --reconcile", 4, "has settled")
 	// The record no longer has what the last host's unsent payment was to go to.

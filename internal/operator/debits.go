@@ -2,16 +2,22 @@ package operator
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
-// PastDebit returns the order that this key's debit under an ID would repeat or clash with, or nil.
+// PastDebit returns the order that this key's debit under an ID would repeat or clash with, or else one by a key of the role "debit", or nil.
 func (o Operator) PastDebit(ctx context.Context, id string) (*pb.PastOrder, error) {
+	isPayers := func(past *pb.PastOrder) bool { return past.GetRole() == protocol.RightName(pb.Right_RIGHT_DEBIT) }
 	for taken := 0; ; taken++ {
 		now, err := o.settingsWith(ctx, weights.SpareID(id, 0, taken))
+		if at := slices.IndexFunc(now.GetOtherOrders(), isPayers); at >= 0 && now.GetOrder() == nil {
+			return now.GetOtherOrders()[at], nil
+		}
 		if err != nil || !now.GetOrder().GetCouldNotDebit() {
 			return now.GetOrder(), err
 		}
