@@ -46,7 +46,7 @@ func (f *faults) configure(_ uint64, config *keeper.Config) {
 	config.Clock = func() time.Time { return clock().Add(time.Duration(f.skewMs.Load()) * time.Millisecond) }
 	config.Data = faultyDisk{config.Data, f}
 	config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
-		runner, err := replica.NewRunner(settings)
+		runner, err := keeper.NewReplica(settings)
 		signer := protocol.Signer{Network: protocol.NetworkID(config.Network), Key: get(config.Keys.Identity()).Signing}
 		return faultyLog{runner, f, signer}, err
 	}

@@ -29,14 +29,14 @@ type busyKeepers struct {
 
 func (b *busyKeepers) configure(_ uint64, config *keeper.Config) {
 	config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
-		runner, err := replica.NewRunner(settings)
+		runner, err := keeper.NewReplica(settings)
 		signer := protocol.Signer{Network: protocol.NetworkID(config.Network), Key: get(config.Keys.Identity()).Signing}
 		return busyLog{runner, b, signer}, err
 	}
 }
 
 type busyLog struct {
-	*replica.Runner
+	keeper.Replica
 	*busyKeepers
 	signer protocol.Signer
 }
@@ -61,5 +61,5 @@ func (l busyLog) Propose(data []byte) error {
 		}
 	}
 	get(0, l.signer.SignBatch(batch))
-	return l.Runner.Propose(get(proto.Marshal(batch)))
+	return l.Replica.Propose(get(proto.Marshal(batch)))
 }

@@ -48,7 +48,7 @@ func outgrow(t *testing.T, copyWhileAwaited bool) *outgrown {
 	o, oldKeys := new(outgrown), t.TempDir()
 	c := keepertest.New(t, keepertest.Options{Configure: func(id uint64, config *keeper.Config) {
 		config.NewReplica = func(config replica.Config) (keeper.Replica, error) {
-			r, err := replica.NewRunner(config)
+			r, err := keeper.NewReplica(config)
 			return trustingReplica{r, &o.trusting}, err
 		}
 		if id == 1 && o.credited != "" {

@@ -181,7 +181,7 @@ func withStillMembers(t *testing.T, keepers int, still *atomic.Bool) (c *keepert
 			config.Network = client.WithRoster(config.Network, published)
 		}
 		config.NewReplica = func(config replica.Config) (keeper.Replica, error) {
-			runner, err := keepertest.NewRunner(config)
+			runner, err := keeper.NewReplica(config)
 			return stillMembers{runner, still}, err
 		}
 	}})

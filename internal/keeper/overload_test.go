@@ -91,7 +91,7 @@ func playOffers(b *testing.B, offers []offer) (sent, logged int64, applied []int
 	c := keepertest.New(b, keepertest.Options{Hosts: len(offers), Configure: func(_ uint64, config *keeper.Config) {
 		config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
 			settings.Machine = slowMachine{settings.Machine, &commands}
-			return keepertest.NewRunner(settings)
+			return keeper.NewReplica(settings)
 		}
 	}})
 	count := func(client.Attempt) { attempts.Add(1) }

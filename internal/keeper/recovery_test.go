@@ -42,7 +42,7 @@ func TestTheEpochAfterAnOverloadLosesNoClaim(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{Hosts: hosts, Configure: func(_ uint64, config *keeper.Config) {
 		config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
 			settings.Machine = starvedMachine{settings.Machine, &fed}
-			return keepertest.NewRunner(settings)
+			return keeper.NewReplica(settings)
 		}
 	}})
 	var refused atomic.Int64

@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -31,7 +32,12 @@ func (c Config) newReplica(config replica.Config) (Replica, error) {
 	if c.NewReplica != nil {
 		return c.NewReplica(config)
 	}
-	if engine.Holds(config.Log) {
+	return NewReplica(config)
+}
+
+// NewReplica returns the real Replica, on the engine that its log is for.
+func NewReplica(config replica.Config) (Replica, error) {
+	if setup.SignsVotes(config.Log) {
 		return engine.NewRunner(config)
 	}
 	return replica.NewRunner(config)

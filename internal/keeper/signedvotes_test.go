@@ -7,7 +7,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
-// The keepers are whole, and talk over their real links. ASSAY_RECORD=votes runs this package's other tests on the same engine.
+// The keepers are whole, and talk over their real links. The build tag "votes" runs this package's other tests on the same engine.
 func TestSixKeepersSettleEpochsBySignedVotes(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()

@@ -122,7 +122,7 @@ func TestKeeperWhoseLedgerIsStuckRefusesEvenCallsThatWaitForIt(t *testing.T) {
 			c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
 				config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
 					settings.Machine = stuckMachine{settings.Machine, &locks[id]}
-					return keepertest.NewRunner(settings)
+					return keeper.NewReplica(settings)
 				}
 			}})
 			c.Play()

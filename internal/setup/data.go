@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/shelf"
@@ -89,13 +89,13 @@ func ReadArchive(data string, network *pb.Network, keepers *bucket.Bucket) (disk
 func ReadSettled(data string) (*pb.Checkpoint, error) {
 	path := filepath.Join(data, LogFolder)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		return nil, replica.ErrNotFilled
+		return nil, consensus.ErrNotFilled
 	}
 	log, err := disk.OS(path)
 	if err != nil {
 		return nil, err
 	}
-	state, err := replica.PeekState(log)
+	state, err := peekState(log)
 	if err != nil || len(state) == 0 {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func Found(path string, network *pb.Network, id uint64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(replica.Bootstrap(data.Log, IDs(network.GetKeepers())), data.Log.Close())
+	return errors.Join(BootstrapLog(data.Log, IDs(network.GetKeepers())), data.Log.Close())
 }
 
 // IDs returns the keepers' IDs, in order.

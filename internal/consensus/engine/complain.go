@@ -77,6 +77,9 @@ func (n *Node) tickPatience() {
 	if n.state.IsSettled() {
 		p.unsettled = n.moment()
 	}
+	if n.ticks-p.unsettled.tick > remindTicks || !n.hearsQuorum() {
+		n.link(n.viewLeader()).hitchTick = n.ticks
+	}
 	works := n.state.CommitHead().View == n.state.View && n.view.grievance == ""
 	if p.doublings > 0 && works && n.ticks-p.changedTick >= provenTicks {
 		p.doublings, p.changedTick = p.doublings-1, n.ticks
@@ -154,7 +157,7 @@ func (n *Node) findGrievance() string {
 // isToBlame reports whether the leader does what no bad link, disk or clock explains.
 func (n *Node) isToBlame(leader *link) bool {
 	v := &n.view
-	isPlain := n.isCensored(maxUrgentItemBytes) && n.state.IsSettled() || v.grievance != "" && v.grievance == v.refusal
+	isPlain := n.isCensored(maxUrgentItemBytes) || v.grievance != "" && v.grievance == v.refusal
 	return isPlain && leader != n.self && n.isFitToLead(leader) && n.ticks-leader.hitchTick > steadyTicks
 }
 

@@ -294,3 +294,22 @@ func TestABatchThatNobodyTakesIsGivenUp(t *testing.T) {
 		t.Errorf("it was sent %d times, and its keeper has the status %+v", sent, k.Status())
 	}
 }
+
+func TestAKeeperThatRejoinsWithoutEndCostsNoLeader(t *testing.T) {
+	c := started(t, 6)
+	leader, liar := c.leader(), c.farKeeper()
+	first := leader.state.Generation.Number
+	for run := range uint64(2000) {
+		body := &Submit{Item: NewItem(Rejoin, encode(func(c *coder) { c.uints(&run) }))}
+		for _, k := range c.up() {
+			c.send(Message{From: liar.id, To: k.id, Run: liar.self.run, Standing: Current, Body: body})
+		}
+		c.run(12)
+		if c.leader() != leader {
+			t.Fatalf("the leader is replaced after %d rejoins", run+1)
+		}
+	}
+	if closed := leader.state.Generation.Number - first; closed > 20 {
+		t.Errorf("%d generations were closed in 24 s", closed)
+	}
+}

@@ -19,7 +19,7 @@ type link struct {
 	standing Standing
 	// arrivingTick is when part of a long message last came, or zero.
 	heardTick, arrivingTick int64
-	// hitchTick is when a beat last came late, or said that its keeper could not stamp.
+	// hitchTick is when a beat last came late or said that its keeper could not stamp, or when a view that it led last stalled.
 	hitchTick int64
 	// beat is the latest that was made for this node's run.
 	beat Beat

@@ -260,7 +260,11 @@ func (n *Node) takeRemind(from *link, m *Remind) {
 // isCensored reports whether an item of up to some size is still not committed long after the leader was reminded of it.
 func (n *Node) isCensored(size int) bool {
 	return slices.ContainsFunc(n.pool.items, func(p *pending) bool {
-		return p.reminded != nil && len(p.Data) <= size && n.isOverdue(*p.reminded, omittedTicks)
+		ticks := omittedTicks
+		if p.Kind == Rejoin {
+			ticks += closingTicks // guard: rejoin-waits-its-turn
+		}
+		return p.reminded != nil && len(p.Data) <= size && n.isOverdue(*p.reminded, ticks)
 	})
 }
 

@@ -63,12 +63,6 @@ func (m *meta) code(c *coder) {
 	codeVotes(c, &s.Commit)
 }
 
-// Holds reports whether a log is this engine's. An empty one is nobody's.
-func Holds(log *wal.Log) bool {
-	blob := log.Meta()
-	return len(blob) > 0 && blob[0] == formatMeta
-}
-
 // Origin is where generation 0 begins. All keepers of a record must have the same.
 type Origin struct {
 	// Index is that of the last entry before the record, and at least 1. Hash and Stamp are that entry's, or zero.

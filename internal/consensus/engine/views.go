@@ -31,7 +31,9 @@ type view struct {
 }
 
 // term rises with each view and generation.
-func (n *Node) term() uint64 { return n.state.Generation.Number*viewsAGeneration + n.state.View }
+func (n *Node) term() uint64 { return termOf(&n.state) }
+
+func termOf(s *voting.State) uint64 { return s.Generation.Number*viewsAGeneration + s.View }
 
 // viewLeader returns the keeper whose turn it is, whether or not it leads.
 func (n *Node) viewLeader() uint64 {

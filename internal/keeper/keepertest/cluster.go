@@ -43,22 +43,12 @@ type Options struct {
 	Measured bool
 	// From is the last checkpoint of a cluster with the same hosts, if this one is founded from its backup.
 	From *pb.Checkpoint
-	// SignedVotes has the keepers run package engine in place of Raft. ASSAY_RECORD=votes sets it for every cluster.
+	// SignedVotes has the keepers run package engine in place of Raft. The build tag "votes" does so for every cluster.
 	SignedVotes bool
 	// Configure may change a keeper's settings each time it starts.
 	Configure func(id uint64, config *keeper.Config)
 	// Opened sees each keeper before it runs.
 	Opened func(*keeper.Keeper)
-}
-
-var allSignVotes = os.Getenv("ASSAY_RECORD") == "votes"
-
-// NewRunner is for a test that wraps the replicated log of a cluster without Options.SignedVotes.
-func NewRunner(settings replica.Config) (keeper.Replica, error) {
-	if allSignVotes {
-		return engine.NewRunner(settings)
-	}
-	return replica.NewRunner(settings)
 }
 
 // Cluster is a running network. Its methods fail the test on any error.
@@ -93,7 +83,6 @@ type member struct {
 // New starts a cluster, and returns once it is in the work phase of epoch 1.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	options.SignedVotes = options.SignedVotes || allSignVotes
 	c := &Cluster{t: t, options: options, members: map[uint64]*member{}}
 	c.wallMs.Store(time.Now().UnixMilli())
 	plan := setup.Plan{Name: "test", Genesis: c.genesis}
@@ -111,7 +100,7 @@ func New(t testing.TB, options Options) *Cluster {
 		h.Network = c.Operator.Network
 	}
 	ids := setup.IDs(c.Network.GetKeepers())
-	bootstrap := replica.Bootstrap
+	bootstrap := setup.BootstrapLog
 	if options.SignedVotes {
 		bootstrap = engine.Bootstrap
 	}

@@ -2,7 +2,7 @@ package sim
 
 import "testing"
 
-// The usual schedules, on package engine. ASSAY_RECORD=votes puts every test here on it, and -replay too.
+// The usual schedules, on package engine. The build tag "votes" puts every test here on it, and -replay too.
 func TestSchedulesOnSignedVotes(t *testing.T) {
 	t.Parallel()
 	for seed := range max(*schedules/6, 1) {

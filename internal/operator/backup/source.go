@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
@@ -41,7 +41,7 @@ func (b *Backup) openSource(data string) (*source, error) {
 	s.joined = b.storeOf(s.both)
 	// The log is read first, since it never names an epoch before the archive has it.
 	s.settled, err = setup.ReadSettled(data)
-	if errors.Is(err, replica.ErrNotFilled) {
+	if errors.Is(err, consensus.ErrNotFilled) {
 		err = fmt.Errorf("%w: %w", ErrIncomplete, err)
 	}
 	if err != nil {
@@ -60,12 +60,12 @@ func (b *Backup) openSource(data string) (*source, error) {
 }
 
 // openLog returns the committed part of the keeper's log as it is now.
-func (s *source) openLog(genesis *pb.Checkpoint) (backups.Log, *replica.Peeked, error) {
+func (s *source) openLog(genesis *pb.Checkpoint) (backups.Log, *consensus.Peeked, error) {
 	folder, err := disk.OS(filepath.Join(s.data, setup.LogFolder))
 	if err != nil {
 		return backups.Log{}, nil, err
 	}
-	peeked, err := replica.Peek(folder)
+	peeked, err := setup.PeekLog(folder)
 	if err != nil {
 		return backups.Log{}, nil, err
 	}

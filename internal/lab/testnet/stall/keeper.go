@@ -16,7 +16,7 @@ func Keeper(ctx context.Context, dir string, config keeper.Config) keeper.Config
 	config.Data = Folder(config.Data, Waiter(ctx, dir, Disk))
 	config.NewReplica = func(c replica.Config) (keeper.Replica, error) {
 		c.Machine = machine{c.Machine, Waiter(ctx, dir, Loop)}
-		return replica.NewRunner(c)
+		return keeper.NewReplica(c)
 	}
 	return config
 }

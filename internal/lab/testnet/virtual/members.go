@@ -12,7 +12,6 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
-	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/lab/testnet/fault"
 	"kestrelgrid.example/assay/internal/lab/testnet/monitor"
@@ -138,7 +137,7 @@ func (w *world) found(data *memdisk.Disk, id uint64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(replica.Bootstrap(opened.Log, setup.IDs(w.Network.GetKeepers())), opened.Log.Close())
+	return errors.Join(setup.BootstrapLog(opened.Log, setup.IDs(w.Network.GetKeepers())), opened.Log.Close())
 }
 
 func (w *world) startRelay(listed *pb.Relay) error {
