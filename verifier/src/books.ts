@@ -2,6 +2,7 @@
 import { clone, create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { Activation } from "./activation.js";
+import { checkAddressKey } from "./addresses.js";
 import { backupsOf } from "./backups.js";
 import { isBlsKey, threshold } from "./bls.js";
 import { keepOrder } from "./roles.js";
@@ -95,6 +96,7 @@ export class Books {
   /** The operator's. */
   recovery: pb.Recovery | undefined;
   payoutDelayMs: bigint;
+  readonly addressKeys: pb.AddressKey[];
   readonly activation: Activation;
   /** The index and stamp of the entry being applied. */
   index: bigint;
@@ -153,6 +155,12 @@ export class Books {
     this.usage = start.usage;
     this.recovery = start.recovery;
     this.payoutDelayMs = start.payoutDelayMs;
+    this.addressKeys = [...start.addressKeys];
+    this.addressKeys.forEach(checkAddressKey);
+    demand(
+      this.addressKeys.every(({ number }, i) => number === BigInt(i + 1)),
+      "its address keys are misnumbered",
+    );
     this.activation = new Activation(this);
     this.index = start.index;
     this.now = start.stamp;
@@ -292,6 +300,7 @@ export class Books {
       usage: this.usage,
       recovery: this.recovery,
       payoutDelayMs: this.payoutDelayMs,
+      addressKeys: this.addressKeys,
       accounts,
       totals,
       factCount: this.start.factCount + BigInt(this.facts.length),

@@ -2,6 +2,7 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { lease } from "./absences.js";
+import { checkAddressKey } from "./addresses.js";
 import { checkListings } from "./backups.js";
 import { blsSignedBy } from "./bls.js";
 import type { Books } from "./books.js";
@@ -45,6 +46,7 @@ export function checkSignedOrder(books: Books, version: number, order: pb.Order)
   checkAdditions(order);
   checkGrants(order.grants, false);
   checkListings(order.listBackups);
+  if (order.addressKey) checkAddressKey(order.addressKey);
   if (roster && version > 1) {
     within("its roster", () => {
       checkSuccessions(books, roster);
@@ -108,11 +110,12 @@ function settingsAfter(books: Books, order: pb.Order): Partial<Books> | undefine
   return isModuleOf(params.puzzle, module) ? { nextParams: params, nextModule: module } : undefined;
 }
 
-/** Whether the state allows an order's leases, freezes, upgrade and appointment. */
-function allows(books: Books, { leases, freeze, thaw, upgrade, recovery }: pb.Order): boolean {
+/** Whether the state allows an order's leases, freezes, address key, upgrade and appointment. */
+function allows(books: Books, { leases, freeze, thaw, addressKey, upgrade, recovery }: pb.Order): boolean {
   const { accounts, roster } = books;
   if (!leases.every(({ host }) => accounts.has(hex(host)))) return false;
   if (![...freeze, ...thaw].every((key) => accounts.get(hex(key))?.owner.length === 0)) return false;
+  if (addressKey && addressKey.number !== BigInt(books.addressKeys.length + 1)) return false;
   if (upgrade && !books.activation.allows(upgrade)) return false;
   if (recovery?.appoint?.key.length && roster.successions.filter(isRecovery).length >= MAX_RECOVERIES) return false;
   return !recovery || mayAppoint(books, recovery, operatorKeys(books.network, roster));
@@ -142,6 +145,7 @@ function enter(books: Books, order: pb.Order, role: string, mayName: boolean, gr
   Object.assign(books, settings, keys);
   if (order.payoutDelayMs && !books.payoutDelayMs) books.delayedIn = books.index;
   books.payoutDelayMs = order.payoutDelayMs || books.payoutDelayMs;
+  if (order.addressKey) books.addressKeys.push(order.addressKey);
   for (const [key, account] of changed) {
     if (!books.accounts.has(key)) {
       cutOff(books, openedSubject(account.key));

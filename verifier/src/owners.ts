@@ -1,6 +1,7 @@
 // Owners' orders, and the sweeps of their machines.
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { checkAddress, isExposed } from "./addresses.js";
 import { hasMark, type Books } from "./books.js";
 import type { Pool } from "./claims.js";
 import { cutOff, enrolmentSubject, fleetSubject, isLive, openedSubject, ownerSubject } from "./cutoffs.js";
@@ -11,7 +12,7 @@ import { HOUR_MS } from "./grants.js";
 import { approvalHash, consentHash, enrolmentHash, ownerOrderHash } from "./hashes.js";
 import { signedByAny } from "./joint.js";
 import { mayApprove, signingKey } from "./keys.js";
-import { isAddress, isName } from "./limits.js";
+import { isName } from "./limits.js";
 import { inRange } from "./money.js";
 import { NO_CHANGE, changePayee, hold, payeeOf } from "./payees.js";
 import { appoint, checkStep, hasOnly, isFrozen, mayAppoint, takeOver } from "./recovery.js";
@@ -38,6 +39,7 @@ export function checkOwnerOrder({ networkId, rules }: Books, order: pb.OwnerOrde
   const { owner, machine, consent, name, newSigner, allowance, recovery } = order;
   const [key, hash] = [signingKey(rules, owner, order), ownerOrderHash(networkId, order)];
   demand(owner.length === 32 && signedBy(3, key, hash, order.signature), `it is not signed by ${hex(key)}`);
+  checkAddress(order);
   if (recovery) return checkOwnersStep(order, recovery, hash);
   const aboutMachine = !!consent || name !== "" || newSigner.length > 0 || allowance !== undefined;
   const aboutOwner =
@@ -63,8 +65,8 @@ function checkChange(owner: Uint8Array, { machine, newSigner }: Change): void {
   demand(newSigner.length === 0 || fresh, "its new key is not usable, or not new");
 }
 
-function checkOwnParts({ owner, machine, address, token, changes }: pb.OwnerOrder): void {
-  demand(machine.length === 0 && (address === "" || isAddress(address)), "it has a machine, or a malformed address");
+function checkOwnParts({ owner, machine, token, changes }: pb.OwnerOrder): void {
+  demand(machine.length === 0, "it has a machine");
   demand(!token || (isUsableKey(token.key) && token.machines <= MAX_MACHINES), "its token is malformed");
   demand(
     changes.length <= MAX_MACHINES && isRising(changes.map((c) => c.machine)),
@@ -124,7 +126,7 @@ export class Owners {
     const [owner, subject] = [books.accounts.get(hex(order.owner)), ownerSubject(order.owner)];
     if (!owner) return;
     if (order.recovery?.takeOver) return this.takeOver(order, owner);
-    if (!same(order.signer, owner.signer) || isFrozen(books, owner, order.recovery)) return;
+    if (!same(order.signer, owner.signer) || isFrozen(books, owner, order.recovery) || isExposed(books, order)) return;
     const fleet = order.changes.length - (order.changes.length % FLEET_STEP);
     const subjects = [subject, fleetSubject(order.owner, fleet)];
     if (order.nonce === 1n) subjects.push(openedSubject(order.owner));
@@ -163,7 +165,7 @@ export class Owners {
   private takeOver(order: pb.OwnerOrder, owner: pb.Account): void {
     if (!takeOver(this.books, owner, order.signer, order)) return;
     owner.tokens = [];
-    changePayee(owner, { ...NO_CHANGE, address: "", withdrawal: 0n });
+    changePayee(owner, { ...NO_CHANGE, address: "", encrypted: undefined, withdrawal: 0n });
   }
 
   private enter(order: pb.OwnerOrder, owner: pb.Account, inWorkPhase: boolean): boolean {
@@ -189,7 +191,7 @@ export class Owners {
     owner.lastOrder = ownerOrderHash(books.networkId, order);
     if (machine) machine.name ||= order.name;
     if (machine && order.consent) this.adopt(owner, machine);
-    if (order.address !== "") changePayee(owner, { ...NO_CHANGE, address: order.address });
+    if (order.address !== "") changePayee(owner, { ...NO_CHANGE, address: order.address, encrypted: order.encrypted });
     if (order.withdrawal !== undefined) changePayee(owner, { withdrawal: least(order.withdrawal, MAX_INT64) });
     if (order.token) owner.tokens = tokensWith(owner, order.token);
     if (order.token?.machines && books.rules >= 6) cutOff(books, enrolmentSubject(owner.key, order.token.key));

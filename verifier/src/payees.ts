@@ -1,18 +1,18 @@
 // Payout addresses, withdrawals and held credits.
 import { create, equals } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
+import { checkAddress, isExposed } from "./addresses.js";
 import type { Books } from "./books.js";
 import { signedBy } from "./ed25519.js";
 import { demand } from "./errors.js";
 import { MAX_INT64, greatest, hex, least, same, sum } from "./frame.js";
 import { instructionHash } from "./hashes.js";
-import { isAddress } from "./limits.js";
 
 const MAX_HELD = 8;
 const MAX_INSTRUCTIONS = 8;
 const MAX_NOTED = 16;
 const EMPTY_PAYEE = create(pb.PayeeSchema);
-export const NO_CHANGE = { nextAddress: "", nextWaitMs: 0n };
+export const NO_CHANGE = { nextAddress: "", nextEncrypted: undefined, nextWaitMs: 0n };
 
 export const payeeOf = ({ payee }: pb.Account) => payee ?? EMPTY_PAYEE;
 
@@ -90,11 +90,11 @@ export function countDown(books: Books): void {
   for (const account of books.accounts.values()) {
     account.tokens = account.tokens.filter(({ until }) => until >= books.now);
     if (!account.payee) continue;
-    const { held, nextAddress, nextWaitMs } = account.payee;
+    const { held, nextAddress, nextEncrypted, nextWaitMs } = account.payee;
     const waiting = held.filter(({ waitMs }) => waitMs > counted);
     changePayee(account, { held: waiting.map((credit) => ({ ...credit, waitMs: rest(credit.waitMs) })) });
     if (nextWaitMs > counted) changePayee(account, { nextWaitMs: rest(nextWaitMs) });
-    else if (nextAddress !== "") changePayee(account, { ...NO_CHANGE, address: nextAddress });
+    else if (nextAddress !== "") changePayee(account, { ...NO_CHANGE, address: nextAddress, encrypted: nextEncrypted });
   }
 }
 
@@ -102,7 +102,7 @@ export function checkInstruction(network: Uint8Array, instruction: pb.Instructio
   const { host, address, withdrawal, close, signature } = instruction;
   demand(signedBy(5, host, instructionHash(network, instruction), signature), `it is not signed by ${hex(host)}`);
   demand(close !== (address !== undefined || withdrawal !== undefined), "it has no part, or closes and has another");
-  demand(!address || isAddress(address), "its address is malformed");
+  checkAddress(instruction);
 }
 
 /** The instructions of one epoch. */
@@ -121,6 +121,7 @@ export class Instructions {
     const { epoch, seenIndex, host, follows, address, withdrawal, close } = instruction;
     const account = books.accounts.get(hex(host));
     if (epoch !== books.epoch || !account || account.owner.length > 0 || account.nonce > 0n) return;
+    if (isExposed(books, instruction)) return;
     const isBefore = (index = 0n) => books.rules >= 6 && seenIndex < index;
     if (seenIndex > books.index || isBefore(books.openedIn.get(hex(host)))) return;
     if (close) return changePayee(account, { ...NO_CHANGE, closed: true, withdrawal: 0n });
@@ -141,6 +142,6 @@ export class Instructions {
     if (withdrawal !== undefined) changePayee(account, { withdrawal: least(withdrawal, MAX_INT64) });
     if (address === "" || address === payee.address) changePayee(account, NO_CHANGE);
     else if (address && address !== payee.nextAddress)
-      changePayee(account, { nextAddress: address, nextWaitMs: newWait(books) });
+      changePayee(account, { nextAddress: address, nextEncrypted: instruction.encrypted, nextWaitMs: newWait(books) });
   }
 }

@@ -1,6 +1,7 @@
 // Random uses of what version 5 added for markets: classes, pools, surprise, absences, payees, tokens and upgrades.
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
+import { SECRET_BYTES, TEXT_BYTES } from "../../src/addresses.js";
 import { MAIN, withShared } from "../../src/classes.js";
 import { EMPTY, greatest, hex, same, sha256 } from "../../src/frame.js";
 import { HOUR_MS } from "../../src/grants.js";
@@ -19,6 +20,7 @@ type OrderFields = MessageInitShape<typeof pb.OrderSchema>;
 
 const CLASSES = ["arm", "gpu", "gpu-2"];
 const ADDRESSES = ["a@bank", "b/1"];
+const TAGS = ["a", "_"].map((letter) => `private:${letter.repeat(43)}`);
 /** It fails on some units. */
 const MODULE = readModule("patchy");
 
@@ -137,6 +139,8 @@ export class Market {
       const epoch = this.scene.lastEpoch + dice.pick([1n, 2n]);
       order.upgrade = create(pb.UpgradeSchema, { version: books.rules + dice.pick([-1, 0, 1, 1, 1, 2]), epoch });
     }
+    if (this.scene.version >= 7 && dice.oneIn(books.addressKeys.length > 0 ? 12 : 2))
+      order.addressKey = this.addressKey();
     if (this.scene.version >= 7 && dice.oneIn(6)) order.listBackups = this.listings();
     if (dice.oneIn(8)) order.forgetBackup = BigInt(dice.below(12));
     if (dice.oneIn(12)) order.closeBackups = dice.oneIn(2);
@@ -152,6 +156,28 @@ export class Market {
     const { dice, keeper } = this.scene;
     const ids = Array.from({ length: 11 }, (_, i) => BigInt(i + 1)).filter(() => dice.oneIn(4));
     return ids.slice(0, 8).map((id) => create(pb.ListedBackupSchema, { id, loneFeeder: dice.pick([0n, keeper]) }));
+  }
+
+  private addressKey(): pb.AddressKey {
+    const { dice, books } = this.scene;
+    const secret = () => Buffer.alloc(SECRET_BYTES, dice.bytes());
+    const readers = dice.some(() => dice.bytes()).sort(Buffer.compare);
+    return create(pb.AddressKeySchema, {
+      number: BigInt(books.addressKeys.length + dice.pick([1, 1, 1, 0, 2])),
+      key: dice.bytes(),
+      copies: readers.map((reader) => ({ reader, secret: secret() })),
+      earlier: dice.some(secret).slice(1),
+    });
+  }
+
+  /** From rules 7 it is mostly encrypted, and to the last key. */
+  private address(): { address: string; encrypted?: pb.EncryptedAddress } {
+    const { dice, books, version } = this.scene;
+    if (version < 7 || dice.oneIn(8)) return { address: dice.pick(ADDRESSES) };
+    const keyNumber = BigInt(Math.max(books.addressKeys.length + (dice.oneIn(8) ? dice.pick([-1, 1]) : 0), 1));
+    const [forPayer, forHolder] = [dice.bytes(), dice.bytes()].map((fill) => Buffer.alloc(TEXT_BYTES, fill));
+    const encrypted = create(pb.EncryptedAddressSchema, { keyNumber, forPayer, forHolder });
+    return { address: dice.pick(TAGS), encrypted };
   }
 
   private classOrder(): OrderFields {
@@ -194,7 +220,7 @@ export class Market {
     const chain = Array.from({ length: dice.oneIn(5) ? dice.pick([2, 3, 10, 20]) : 1 }, (): Kind => {
       const epoch = books.epoch + (dice.oneIn(20) ? dice.pick([-1n, 1n]) : 0n);
       const value = create(pb.InstructionSchema, { epoch, host: host.key, follows, close: dice.oneIn(25) });
-      if (!value.close && !dice.oneIn(3)) value.address = dice.pick(["", ...ADDRESSES, ...ADDRESSES]);
+      if (!value.close && !dice.oneIn(3)) Object.assign(value, dice.oneIn(5) ? { address: "" } : this.address());
       if (!value.close && (value.address === undefined || dice.oneIn(3)))
         value.withdrawal = dice.pick([0n, 80n, 2n ** 64n - 1n]);
       follows = hashes.instructionHash(books.networkId, value);
@@ -210,7 +236,7 @@ export class Market {
     const owner = this.accountOf(dice.oneIn(10) ? this.someKey() : dice.pick(this.keyring.owners).key);
     const header = { owner: owner.key, nonce: owner.nonce + 1n, epoch: books.epoch, seenIndex: seenIndex(this.scene) };
     const order = create(pb.OwnerOrderSchema, header);
-    if (dice.oneIn(3)) order.address = dice.pick(ADDRESSES);
+    if (dice.oneIn(3)) Object.assign(order, this.address());
     if (dice.oneIn(2)) {
       const terms = { machines: dice.pick([0, 1, 2, 4096]), allowance: dice.pick([0n, 150n, 9000n]) };
       const until = books.now + dice.pick([50n, 2000n, 10n ** 9n, 10n ** 9n]);
