@@ -74,6 +74,11 @@ groups:
         expr: max(assay_keeper_pool_used_ratio and assay_keeper_ready == 1) < 0.8
         labels: {severity: page}
         annotations: {summary: "A past peak of work holds pay over a fifth under what the pool allows. assay status names the class. Run assay params --reset-pool, or assay class set NAME --reset-pool."}
+      - alert: AssayWeightBelowPeak
+        expr: max(assay_keeper_idle_slots_ratio and assay_keeper_ready == 1) > 0.2
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "A class has had over a fifth less weight than at its peak for 6 hours, so keepers run more samples. If those hosts have left for good, run assay reset-peak."}
       - record: assay:rewards
         expr: max(assay_keeper_settled_rewards and assay_keeper_ready == 1) or (assay:rewards and on() up{job="assay-keeper"})
       - alert: AssayRewardsJumped

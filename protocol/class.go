@@ -109,7 +109,7 @@ func InClass(e *pb.Epoch, class string) *pb.Epoch {
 	in := shallow.Copy(e)
 	in.Params, in.TableRule, in.PacesCapped, in.CarriedEpochs = c.GetParams(), c.GetTableRule(), c.GetPacesCapped(), 0
 	in.StayingWeight, in.BackedWeight, in.TotalPace, in.PeakPace = c.GetStayingWeight(), c.GetBackedWeight(), c.GetTotalPace(), c.GetPeakPace()
-	in.ReadyWeight = c.GetReadyWeight()
+	in.ReadyWeight, in.IdleSlots = c.GetReadyWeight(), c.GetIdleSlots()
 	return in
 }
 

@@ -32,6 +32,13 @@ type voteVectors struct {
 		Weight, Pace uint64 `json:",string"`
 		NextWeight   uint64 `json:"next_weight,string"`
 	} `json:"next_weights"`
+	// Idle has the idle positions of a second committee only where they are few.
+	Idle []struct {
+		Present    uint64 `json:",string"`
+		PeakWeight uint64 `json:"peak_weight,string"`
+		IdleSlots  uint32 `json:"idle_slots"`
+		Positions  []int
+	}
 }
 
 type roundVector struct {
@@ -184,6 +191,22 @@ func TestMoneyMatchesVectors(t *testing.T) {
 	for _, c := range v.NextWeights {
 		if got := protocol.NextWeight(c.Weight, c.Pace); got != c.NextWeight {
 			t.Errorf("%+v: the next weight is %d", c, got)
+		}
+	}
+}
+
+func TestIdleSlotsMatchVectors(t *testing.T) {
+	for _, c := range loadVectors(t).Idle {
+		idle := protocol.IdleSlots(c.Present, c.PeakWeight)
+		covering := vote.CoveringWith(idle)
+		var positions []int
+		for position := range committee.SecondSlots {
+			if covering.Word(position/64)>>(position%64)&1 == 0 {
+				positions = append(positions, position)
+			}
+		}
+		if idle != c.IdleSlots || len(positions) != 4*int(idle) || c.Positions != nil && !slices.Equal(positions, c.Positions) {
+			t.Errorf("%d of a peak of %d idles %d slots, at %v", c.Present, c.PeakWeight, idle, positions)
 		}
 	}
 }

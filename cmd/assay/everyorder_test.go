@@ -84,6 +84,7 @@ var steeringKinds = []orderKind{
 	{command: "backups open", before: "backups close", later: "backups close"},
 	{command: "backups forget --force BACKUP", later: "backups add BACKUP", network: withBackup},
 	{command: "backups add", before: "backups forget --force BACKUP; " + awaitFeeding, later: "backups forget --force BACKUP", network: withBackup},
+	{command: "reset-peak", later: "reset-peak"},
 	{command: "keepers remove 3", later: "status --wait 2m; keepers remove 2; status --wait 2m", network: withThreeKeepers},
 	{command: "keys replace --with SECRET", later: "keys replace --with STRANGER --operator-key SECRET"},
 	{command: "keepers add INVITATION", later: "status --wait 2m; keepers remove 4; status --wait 2m", network: withThreeKeepers},
@@ -239,7 +240,7 @@ func (s *shop) parse(line string) (*cobra.Command, []string) {
 	}
 	return map[string]func() *cobra.Command{
 		"credit": creditCommand, "debit": debitCommand, "lease": leaseCommand, "params": paramsCommand, "class": classCommand, "hold": holdCommand,
-		"release": releaseCommand, "payouts": payoutsCommand, "keys": keysCommand, "owner": ownerCommand, "host": hostCommand, "draft": draftCommand,
+		"release": releaseCommand, "reset-peak": resetPeakCommand, "payouts": payoutsCommand, "keys": keysCommand, "owner": ownerCommand, "host": hostCommand, "draft": draftCommand,
 		"upgrade": upgradeCommand, "backups": backupsCommand, "keepers": keepersCommand, "status": statusCommand,
 	}[args[0]](), args[1:]
 }
@@ -360,7 +361,7 @@ func (s *shop) state() string {
 	text := fmt.Sprint(now.GetNextParams().GetFee(), now.GetEpoch().GetAttempt(), now.GetEpoch().GetHoldEpoch(), len(now.GetNextClasses()),
 		now.GetPayoutDelayMs(), now.GetGrants(), hex.EncodeToString(now.GetPaymentsKey()), now.GetRecovery(), now.GetEpoch().GetUpgradeEpoch(), s.backupsAreClosed())
 	roster := protocol.OrderedRoster(now.GetRoster(), now.GetNextRoster())
-	text += fmt.Sprintln(setup.IDs(roster.GetKeepers()), roster.GetGeneration(), len(roster.GetSuccessions()))
+	text += fmt.Sprintln(setup.IDs(roster.GetKeepers()), roster.GetGeneration(), len(roster.GetSuccessions()), len(now.GetResetPeaks()))
 	for _, b := range now.GetBackups() {
 		if !b.GetUnlisted() {
 			text += fmt.Sprintln("backup", b.GetId())

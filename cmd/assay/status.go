@@ -238,6 +238,9 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 		} else if rate.Lowered() {
 			fmt.Fprintln(w, explain.Pool(rate))
 		}
+		if in.GetIdleSlots() >= notableIdleSlots {
+			fmt.Fprintf(w, "Class %s: %s\n", protocol.ClassName(class), explain.IdleSlots(in))
+		}
 	}
 	if carried := uint64(e.GetCarriedEpochs()); carried > 0 {
 		// A network that was founded from a backup goes on with the count of the old one.

@@ -15,11 +15,12 @@ func (s *state) paramsOf(class string) *pb.Params { return protocol.ClassParams(
 
 // openClasses puts the checkpoint's classes in the summary, on the open epoch's timetable.
 func (l *Ledger) openClasses() {
-	l.summary.Classes = nil
+	l.summary.Classes, l.summary.IdleSlots = nil, l.idleSlotsOf(protocol.MainClass)
 	for _, c := range withTimetable(l.before.GetClasses(), l.params()) {
 		_, rows, _ := l.table.Class(c.GetName())
 		l.summary.Classes = append(l.summary.Classes, &pb.ClassEpoch{
 			Name: c.GetName(), Params: c.GetParams(), Validators: uint32(rows), PeakPace: protocol.CarriedPeak(c.GetParams(), c.GetTableOrigin()),
+			IdleSlots: l.idleSlotsOf(c.GetName()),
 		})
 	}
 }
@@ -63,6 +64,7 @@ func (s *state) checkDestination(class string) error {
 // classSettlement is one class's part in a settlement.
 type classSettlement struct {
 	epoch *state
+	name  string
 	// summary is the epoch's as this class has it.
 	summary *pb.Epoch
 	// These three describe its weight table.
@@ -111,7 +113,7 @@ func (l *Ledger) weighClasses() map[string]*classSettlement {
 }
 
 func (s *state) newClassSettlement(name string) *classSettlement {
-	c := &classSettlement{epoch: s, summary: protocol.InClass(s.summary, name), tableUnits: s.tableOrigin(name).GetParams()}
+	c := &classSettlement{epoch: s, name: name, summary: protocol.InClass(s.summary, name), tableUnits: s.tableOrigin(name).GetParams()}
 	_, c.rows, c.totalWeight = s.table.Class(name)
 	c.unscaled = c.rows == 0 && c.tableUnits.GetPuzzle() != c.params().GetPuzzle()
 	if c.unscaled {

@@ -106,6 +106,9 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	for _, key := range slices.Concat(o.GetFreeze(), o.GetThaw()) {
 		subjects = append(subjects, fmt.Sprintf("frozen %x", key))
 	}
+	if o.ResetPeak != nil {
+		subjects = append(subjects, peakSubject(o.GetResetPeak()))
+	}
 	if o.GetKeeps() != "" {
 		subjects = append(subjects, o.GetKeeps())
 	}

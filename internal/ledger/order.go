@@ -94,6 +94,9 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	if o.GetUpgrade() != nil {
 		l.orderUpgrade(o.GetUpgrade())
 	}
+	if o.ResetPeak != nil {
+		l.resetPeak(o.GetResetPeak())
+	}
 	if o.GetRetireClass() {
 		l.nextClasses = withoutClass(l.nextClasses, o.GetClass())
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -39,9 +38,11 @@ func TestAnOutageWellBeforeTheSealPaysNoSecondKey(t *testing.T) {
 }
 
 func TestAnOutageNearTheSealAddsOnlyTheTimeToComeBack(t *testing.T) {
-	if pace := paceOfTwoKeys(t, protocol.Version6, 20_000, 50_000); pace > window/10*109/100 {
-		t.Errorf("two keys have a pace of %d, and one has %d", pace, window/10)
-	}
+	ledgertest.EachRules(t, protocol.Version6, func(t *testing.T, rules uint32) {
+		if pace := paceOfTwoKeys(t, rules, 20_000, 50_000); pace > window/10*109/100 {
+			t.Errorf("two keys have a pace of %d, and one has %d", pace, window/10)
+		}
+	})
 }
 
 func TestOutagesWithNoTimeToPostBetweenThemCountAsOne(t *testing.T) {
@@ -53,9 +54,4 @@ func TestOutagesWithNoTimeToPostBetweenThemCountAsOne(t *testing.T) {
 		n.Outage(40_000)
 		equal(t, "the attempt", int(n.Open().Summary().GetAttempt()), attempt)
 	}
-}
-
-func TestKnownIssueAnOutageNearTheSealPaysASecondKey(t *testing.T) {
-	pace := paceOfTwoKeys(t, protocol.Version, 20_000, 50_000)
-	knownbug.Want(t, pace <= window/10, "two keys have a pace of %d, and one has %d", pace, window/10)
 }

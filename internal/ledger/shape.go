@@ -117,6 +117,9 @@ func checkOrderShape(o *pb.Order) error {
 	if err := cmp.Or(checkPayoutsShape(o), checkListedBackups(o.GetListBackups())); err != nil {
 		return err
 	}
+	if err := checkPeakReset(o); err != nil {
+		return err
+	}
 	if o.GetKeeps() != "" && !protocol.CanKeep(o.GetKeeps()) {
 		return malformed("an order keeps the operator key, the recovery or a class, not %.80q", o.GetKeeps())
 	}

@@ -31,8 +31,10 @@ type state struct {
 	nextParams *pb.Params
 	// nextClasses are the next epoch's, but for the origins of their tables. It is replaced whole.
 	nextClasses []*pb.Class
-	totals      totals
-	bank        *bank
+	// resetPeaks has the classes whose peaks an order of this epoch has reset. It is replaced whole.
+	resetPeaks []string
+	totals     totals
+	bank       *bank
 	// oldOrders has the last order under each ID in the checkpoint, and newOrders in the open epoch.
 	oldOrders map[string]*keptOrder
 	newOrders *lookup[string, *keptOrder]

@@ -72,6 +72,7 @@ func (s *classSettlement) weigh() {
 			p.NextWeight = p.GetWeight()
 		}
 	}
+	origin.PeakWeight = s.nextPeakWeight()
 	s.origin, s.convert = origin, convert
 }
 

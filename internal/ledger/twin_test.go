@@ -32,6 +32,7 @@ type twin struct {
 	facts        []twinFact
 	heartbeats   map[uint64][]*pb.Heartbeat
 	deadlineDue  int64
+	idleSlots    uint32
 	// called and wanted count claims, by keeper.
 	called, wanted map[uint64]int
 
@@ -68,7 +69,7 @@ type twinClaim struct {
 }
 
 type twinPanel struct {
-	// holders, tags and marks are by slot. support counts each sample's valid slots.
+	// holders, tags and marks are by slot. support counts each sample's valid slots that are not idle.
 	holders        []uint32
 	tags           []vote.Tag
 	marks          []byte
@@ -83,6 +84,7 @@ func newTwin(t *testing.T, e *ledger.View) *twin {
 	s := e.Summary()
 	w := &twin{t: t, seal: s.GetSeal(), table: e.Table(), roster: e.Roster(), logged: map[string]bool{}}
 	w.heartbeats, w.deadlineDue = map[uint64][]*pb.Heartbeat{}, s.GetDeadline()
+	w.idleSlots = s.GetIdleSlots()
 	w.rounds = [2]*vote.Round{vote.NewRound(s, first), vote.NewRound(s, second)}
 	for index := range s.GetSeal().GetClaims() {
 		c := &twinClaim{index: index}
@@ -189,6 +191,9 @@ func (w *twin) mark(c *twinClaim, round uint32, slot int) {
 	}
 	p.marks[slot] = protocol.SlotValid
 	p.valid++
+	if position := uint32(w.rounds[round-1].Position(uint16(slot))); (position+1)*w.idleSlots/128 > position*w.idleSlots/128 {
+		return
+	}
 	for sample := range w.checks(c, round, slot).Each() {
 		p.support[sample]++
 	}

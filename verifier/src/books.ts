@@ -69,6 +69,8 @@ export class Books {
   readonly uncoveredFees: { owner: string; index: bigint; amount: bigint }[] = [];
   /** The entries of this epoch in which transfers opened accounts, by key in hex. */
   readonly openedIn = new Map<string, bigint>();
+  /** The classes whose peaks an order of this epoch has reset. */
+  readonly resetPeaks = new Set<string>();
   /** The entry of this epoch that set the first payout delay. */
   delayedIn = 0n;
   /** The version of the rules in force. */

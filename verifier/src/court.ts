@@ -5,6 +5,7 @@ import { FIRST_SLOTS, quorum } from "./draw.js";
 import { lostQuorumToLateness } from "./duties.js";
 import { demand, demandFit } from "./errors.js";
 import { at, same } from "./frame.js";
+import { idleSlots } from "./peak.js";
 import { hasFailed, jobOf, shortOutput, shortRunner } from "./puzzle.js";
 import { FIRST_VOTED_SAMPLE, Round } from "./round.js";
 import { applyRuling } from "./rulings.js";
@@ -41,9 +42,15 @@ export class Court {
       return { round, draw: new Draws(books, table, selection.claims, seal.id, number, round.slots) };
     });
     const { round, draw } = at(this.rounds, 0);
+    const idle = new Map(books.classes.map((own) => [own.name, idleSlots(books, own)]));
     this.trials = selection.claims.map(
       (claim, index) =>
-        new Trial(index, claim, books.classOf(claim).params, new Committee(round, draw.committee(index), ALL_SAMPLES)),
+        new Trial(
+          index,
+          claim,
+          books.classOf(claim).params,
+          new Committee(round, draw.committee(index), ALL_SAMPLES, idle.get(claim.class)),
+        ),
     );
   }
 
@@ -143,7 +150,7 @@ export class Court {
       own.wanted = Math.max(own.wanted, ++nth);
       if (nth > quota) continue;
       own.called = nth;
-      trial.second = new Committee(second.round, second.draw.committee(index), listed);
+      trial.second = new Committee(second.round, second.draw.committee(index), listed, trial.first.idleSlots);
       trial.calledAt = books.now;
       trial.calledIn = books.index;
       this.sealed.stamped?.noteCall();

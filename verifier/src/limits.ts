@@ -100,6 +100,7 @@ export function checkAdditions(order: Order): void {
   demand(order.upgrade?.epoch !== 0n, "its upgrade has no epoch");
   const keepsClass = order.keeps.startsWith("class ") && isClassName(order.keeps.slice("class ".length));
   demand(keepsClass || ["", "operator key", "recovery"].includes(order.keeps), "it keeps what no order can");
+  demand(!order.resetPeak || isClassName(order.resetPeak), "it resets the peak of no class");
   if (order.class === "") return demand(!retireClass && !params?.trial, "it names no class");
   const onePart = retireClass ? !params && order.replacesParams.length === 0 : params;
   demand(isClassName(order.class) && onePart && !order.atOnce && !order.setsParams, "its class is malformed");

@@ -32,6 +32,7 @@ export function subjectsOf(books: Books, order: Order): { heeded: string[]; set:
     ],
     [keySubject(paymentsKey ?? EMPTY), paymentsKey?.length, rules6 && paymentsKey?.length],
     ...[...order.freeze, ...order.thaw].map((key): Row => [`frozen ${hex(key)}`, rules6]),
+    [`peak ${order.resetPeak || "main"}`, order.resetPeak !== undefined],
     [order.keeps, order.keeps],
     ["rules", false, upgrade?.version === books.rules],
     ["frozen", order.thaw.length, !rules6 && order.freeze.length],

@@ -2,6 +2,7 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { at, same } from "./frame.js";
+import { isIdle } from "./peak.js";
 import { SAMPLES, shortOutput } from "./puzzle.js";
 import { FIRST_VOTED_SAMPLE, type Round, type Vote } from "./round.js";
 import { ALL_SAMPLES, encodeSamples, type Samples } from "./samples.js";
@@ -28,6 +29,8 @@ export class Committee {
     /** The row of the weight table that holds each slot. */
     readonly rows: Int32Array,
     readonly listed: Samples,
+    /** As its class has them. */
+    readonly idleSlots = 0,
   ) {
     this.votes = new Uint8Array(rows.length);
   }
@@ -54,6 +57,7 @@ export class Committee {
     }
     this.votes[slot] = VALID;
     this.valid++;
+    if (isIdle(at(this.round.positions, slot), this.idleSlots)) return;
     for (const sample of this.checks(slot)) this.support[sample] = at(this.support, sample) + 1;
   }
 

@@ -12,6 +12,7 @@ import type { Books } from "./books.js";
 import { MAIN, type MachineClass } from "./classes.js";
 import { MAX_UINT64, greatest, least, sum } from "./frame.js";
 import { nextWeight } from "./money.js";
+import { idleSlots, nextPeakWeight } from "./peak.js";
 import { MAX_SCORE } from "./puzzle.js";
 
 const MAX_BLENDED_TOTAL = 2n ** 62n - 1n;
@@ -33,7 +34,10 @@ export interface Standing {
 /** One class's next table. */
 export interface Weighed {
   origin: TableOrigin;
-  summary: Pick<ClassEpoch, "tableRule" | "stayingWeight" | "backedWeight" | "totalPace" | "pacesCapped" | "peakPace">;
+  summary: Pick<
+    ClassEpoch,
+    "tableRule" | "stayingWeight" | "backedWeight" | "totalPace" | "pacesCapped" | "peakPace" | "idleSlots"
+  >;
   /** Puts a weight of the old table in this epoch's units. */
   converted(weight: bigint): bigint;
   /** Its puzzle has changed, and it had no row. */
@@ -81,6 +85,15 @@ export function weigh(
       params: blends ? params : was,
       carriedEpochs: empty ? origin.carriedEpochs + 1 : 0,
       peakPace,
+      peakWeight:
+        rules >= 7 && leavesWeight(books, own)
+          ? nextPeakWeight(
+              books,
+              own,
+              all.map(({ payout }) => payout),
+              unscaled,
+            )
+          : 0n,
     }),
     summary: {
       tableRule: empty ? TableRule.STANDS : rule,
@@ -89,6 +102,7 @@ export function weigh(
       totalPace,
       pacesCapped,
       peakPace,
+      idleSlots: idleSlots(books, own),
     },
     converted,
     unscaled,

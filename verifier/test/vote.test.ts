@@ -11,6 +11,7 @@ import { shortOutput } from "../src/puzzle.js";
 import { Round, ZERO_TAG } from "../src/round.js";
 import { ALL_SAMPLES, decodeSamples } from "../src/samples.js";
 import { VALID } from "../src/sealed.js";
+import { idleOf, isIdle } from "../src/peak.js";
 import { Committee } from "../src/trial.js";
 import { unhex, vectors } from "./project.js";
 
@@ -29,6 +30,7 @@ const file = vectors<
     }[];
     orders: (Texts<"name" | "votes"> & { sorted: boolean })[];
     rewards: Texts<"rate" | "pace" | "weight" | "slots_done" | "slots_owed" | "reward">[];
+    idle: { present: string; peak_weight: string; idle_slots: number; positions?: number[] }[];
     next_weights: Texts<"weight" | "pace" | "next_weight">[];
   }
 >("vote");
@@ -106,4 +108,12 @@ test("rewards and next weights match their vectors", () => {
     assert.equal(String(paid), v.reward);
   }
   for (const v of file.next_weights) assert.equal(String(nextWeight(BigInt(v.weight), BigInt(v.pace))), v.next_weight);
+});
+
+test("idle slots match their vectors", () => {
+  for (const { present, peak_weight, idle_slots, positions } of file.idle) {
+    assert.equal(idleOf(BigInt(present), BigInt(peak_weight)), idle_slots);
+    const idle = Array.from({ length: 512 }, (_, position) => position).filter((p) => isIdle(p, idle_slots));
+    if (positions) assert.deepEqual(idle, positions);
+  }
 });

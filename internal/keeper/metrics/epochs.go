@@ -37,7 +37,7 @@ type epochCollector struct {
 }
 
 func (c *epochCollector) Describe(to chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate, weightedWorkRate, classCounts, excusedWork, poolUsed, funds, settledRewards} {
+	for _, desc := range []*prometheus.Desc{listed, openCounts, settledCounts, unbackedRatio, workRate, weightedWorkRate, classCounts, excusedWork, poolUsed, idleSlots, funds, settledRewards} {
 		to <- desc
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -14,6 +15,8 @@ var (
 		"The highest share of a class's work that leases and pauses excused in the last settled epoch.", nil, nil)
 	poolUsed = prometheus.NewDesc("pool_used_ratio",
 		"The lowest rate of a class in that epoch, over what a reset of its reward pool would give.", nil, nil)
+	idleSlots = prometheus.NewDesc("idle_slots_ratio",
+		"The highest share of a class's slots that covered no sample in that epoch, since its weight was as far below its peak.", nil, nil)
 )
 
 // settlement is a settled epoch, with what was excused in each class. That is no sign of a flood, so it raises no alert for one.
@@ -56,15 +59,17 @@ func (e excused) with(p *pb.Payout) excused {
 }
 
 func collectMarket(to chan<- prometheus.Metric, settled *settlement) {
-	mostExcused, leastUsed := 0.0, 1.0
+	mostExcused, leastUsed, mostIdle := 0.0, 1.0, 0.0
 	for _, class := range protocol.Classes(settled.Epoch) {
 		e, away := protocol.InClass(settled.Epoch, class), settled.excused[class].pace
 		all := e.GetTotalPace() + away
 		mostExcused = max(mostExcused, float64(away)/float64(max(all, 1)))
+		mostIdle = max(mostIdle, float64(e.GetIdleSlots())/committee.Slots)
 		if paid := protocol.RateOf(e.GetParams(), e.GetPeakPace()); paid.Lowered() {
 			leastUsed = min(leastUsed, paid.Effective()/protocol.RateOf(e.GetParams(), all).Effective())
 		}
 	}
 	to <- prometheus.MustNewConstMetric(excusedWork, prometheus.GaugeValue, mostExcused)
 	to <- prometheus.MustNewConstMetric(poolUsed, prometheus.GaugeValue, leastUsed)
+	to <- prometheus.MustNewConstMetric(idleSlots, prometheus.GaugeValue, mostIdle)
 }

@@ -18,8 +18,7 @@ func TestEveryKindOfOrderWaitsForTheBackupOrEndsWithItsNetwork(t *testing.T) {
 	// A new network has its own keepers, operator's keys, hold, rules and list of backups.
 	ends := map[string]string{
 		"roster": `{}`, "hold_epoch": `1`, "recall": `{}`, "forget_backup": `1`, "upgrade": `{}`, "recovery": `{}`, "close_backups": `true`,
-		"list_backups": `[{}]`,
-		"keeps":        `"recovery"`,
+		"list_backups": `[{}]`, "keeps": `"recovery"`, "reset_peak": `""`,
 	}
 	// These do nothing by themselves.
 	qualifiers := strings.Fields(`id epoch signature replaces_params at_once signer skip_short seen_index earnings

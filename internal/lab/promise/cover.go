@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// firstSlots is the size of a first committee. An epoch says how many of those are idle.
+	firstSlots = 128
 	// keepersOnly is how many samples, from the first, no vote can cover.
 	keepersOnly = 2
 	// So many valid slots of a first committee cover a sample, and so many of a second.
@@ -26,7 +28,7 @@ func (h *hearing) uncoveredAt(stamp int64) (sample int, found bool) {
 		_, marks := h.marksAt(s, stamp)
 		var valid [puzzle.Samples]int
 		for slot, mark := range marks[:s.Size()] {
-			if mark != protocol.SlotValid {
+			if mark != protocol.SlotValid || h.isIdle(s.Position(uint16(slot))) {
 				continue
 			}
 			for sample := range s.Checks(uint16(slot), s.listed).Each() {
@@ -45,6 +47,11 @@ func (h *hearing) uncoveredAt(stamp int64) (sample int, found bool) {
 		}
 	}
 	return 0, false
+}
+
+func (h *hearing) isIdle(position int) bool {
+	idle := int(h.summary.GetIdleSlots())
+	return (position+1)*idle/firstSlots > position*idle/firstSlots
 }
 
 // ruled returns the samples that keepers had covered by a stamp, and those that one had found wrong.

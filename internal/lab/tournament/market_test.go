@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -140,18 +139,4 @@ func TestKeepingOthersOutOfAPoolRaisesNoPay(t *testing.T) {
 			t.Log("steady:", steady, row(s, r, honest))
 		}
 	}
-}
-
-func TestKnownIssueAFloodKeepsAPoolsRateUp(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	pool := tournament.Events{Pool: true}
-	honest, best := tournament.Play(t, tournament.Strategy{Events: pool}, small(half)), 0.0
-	for _, s := range tournament.Strategies() {
-		if s.Flood.In.First > 0 {
-			s.Events = pool
-			best = max(best, percent(tournament.Play(t, s, small(half)).Cartel.Net, honest.Cartel.Net))
-		}
-	}
-	knownbug.WantByChance(t, best <= 100, "a flood earns %.2f%% of honest play", best)
 }

@@ -40,6 +40,8 @@ type Setting struct {
 	KeeperCores int
 	// Score, if set, is every machine's. Otherwise they are uneven.
 	Score float64
+	// Rules is the version to play under, if that is not the newest.
+	Rules uint32
 	// Tune, if set, changes the network's parameters.
 	Tune func(*pb.Params)
 }
@@ -102,9 +104,10 @@ type match struct {
 	// owners has the keys that each honest machine goes through.
 	owners [][]*player
 	// keySets has the cartel's sets of keys by number.
-	keySets  map[int][]*player
-	fakes    []*player
-	outsider *player
+	keySets    map[int][]*player
+	fakes      []*player
+	secondKeys []*player
+	outsider   *player
 
 	outsiders Earnings
 
@@ -147,7 +150,7 @@ func newMatch(tb testing.TB, strategy Strategy, setting Setting) *match {
 	params := ledgertest.Params()
 	tune(params)
 	name := fmt.Sprint(strategy.Name, setting.Share)
-	config := ledgertest.Config{Weights: m.enrol(params), Tune: tune}
+	config := ledgertest.Config{Weights: m.enrol(params), Tune: tune, Rules: setting.Rules}
 	if strategy.Events.OnModule {
 		config.Module = triedModule(tb, params.GetCost())
 	}
@@ -186,6 +189,9 @@ func (m *match) enrol(params *pb.Params) (weights []uint64) {
 		if set := m.strategy.move(epoch).Keys; m.keySets[set] == nil {
 			m.keySets[set] = add(cartelSide, keys)
 		}
+	}
+	if m.strategy.SecondKeys {
+		m.secondKeys = add(cartelSide, keys)
 	}
 	switch fakes := m.strategy.Fakes; {
 	case fakes.InEveryPlace:

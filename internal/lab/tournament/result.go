@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -25,6 +26,8 @@ type Settlement struct {
 	*pb.Epoch
 	// Share is the cartel's part of the next weight table.
 	Share float64
+	// Cover is its part of the next epoch's slots that can cover a sample, counting the idle ones among the whole.
+	Cover float64
 	// CartelNet is the cartel's rewards, less its fees and burnt bonds.
 	CartelNet int64
 	// CartelPace is what the cartel's claims were paid for. The weights are those of the next table.
@@ -63,6 +66,7 @@ func (m *match) scoreEpoch(e ledger.Record) {
 	s, before := Settlement{Epoch: e.Summary()}, m.Cartel.Net
 	weight := m.scorePayouts(e)
 	s.Share, s.CartelNet = float64(weight)/float64(m.Open().Table().Total()), m.Cartel.Net-before
+	s.Cover = s.Share * float64(committee.Slots-m.Open().Summary().GetIdleSlots()) / committee.Slots
 	s.CartelWeight, s.OthersWeight = weight, m.Open().Table().Total()-weight
 	for _, p := range m.players {
 		m.earningsOf(p).Worth += int64(protocol.RateOf(s.GetParams(), s.GetPeakPace()).Earned(p.done))

@@ -27,11 +27,14 @@ type Strategy struct {
 	// First are its moves in the first epochs. Then are repeated from there on.
 	First, Then []Move
 	Split       Split
-	// PadPercent overstates each claim.
-	PadPercent uint64
-	Fakes      Fakes
+	// PadPercent overstates each claim of an epoch after HonestUntil.
+	PadPercent  uint64
+	HonestUntil int
+	Fakes       Fakes
 	// RaisesLast posts the last raise a millisecond before the published seal, with no margin.
 	RaisesLast bool
+	// SecondKeys spends the time that outages add under other keys. In epochs with no outage, those get half of the work.
+	SecondKeys bool
 	Flood      Flood
 	// Up, if set, says when its machines run. With Borrows its own always do, and Up is for so many times as many more.
 	Up      Schedule
@@ -86,6 +89,8 @@ type Events struct {
 	// In OutagesIn, each work phase has this many outages of a quarter of its length, each just before the seal would come.
 	Outages   int
 	OutagesIn Epochs
+	// OutageHidesRaises makes the first come before the closing raises, so that hosts have only their first claims.
+	OutageHidesRaises bool
 }
 
 // Epochs are those from First to Last. A Last of 0 is the end of the match.

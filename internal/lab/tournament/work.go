@@ -25,13 +25,17 @@ func (m *match) work() {
 	m.beginTurns()
 	m.runTo(start.GetWorkAt() + workMs*firstClaimPercent/100)
 	m.claimHonestly(Nothing, Raising, RaisingInOvertime, Opening, Voting)
-	m.runTo(start.GetSealAt() - marginMs)
-	m.claimHonestly(Nothing, RaisingInOvertime, Opening, Voting)
-	m.claimForCartel()
+	if m.hasOutages() && m.strategy.Events.OutageHidesRaises {
+		m.claimForCartel()
+	} else {
+		m.runTo(start.GetSealAt() - marginMs)
+		m.claimHonestly(Nothing, RaisingInOvertime, Opening, Voting)
+		m.claimForCartel()
+	}
 	m.claimWithoutWork()
 
-	if events := m.strategy.Events; events.Outages > 0 && events.OutagesIn.has(m.epoch()) {
-		m.sufferOutages(events.Outages, start)
+	if m.hasOutages() {
+		m.sufferOutages(m.strategy.Events.Outages, start)
 	}
 	published := m.Open().Summary().GetSealAt()
 	if m.Now < published-marginMs {
@@ -45,6 +49,10 @@ func (m *match) work() {
 	}
 	m.runTo(published)
 	m.Seal()
+}
+
+func (m *match) hasOutages() bool {
+	return m.strategy.Events.Outages > 0 && m.strategy.Events.OutagesIn.has(m.epoch())
 }
 
 // sufferOutages stops the record just before the seal, each time that it is due.
@@ -118,7 +126,28 @@ func (m *match) claimForCartel() {
 		return
 	}
 	for i, units := range deal(m.cartelsWorkSoFar(), len(keys)) {
-		m.claim(e, keys[i], padded(units, m.strategy.PadPercent), units)
+		if m.strategy.SecondKeys {
+			m.claimUnderTwoKeys(e, keys[i], m.secondKeys[i], units)
+			continue
+		}
+		score := units
+		if m.epoch() > m.strategy.HonestUntil {
+			score = padded(units, m.strategy.PadPercent)
+		}
+		m.claim(e, keys[i], score, units)
+	}
+}
+
+// claimUnderTwoKeys posts a machine's work so far. What it did before an outage is the first key's, and the rest the second's.
+func (m *match) claimUnderTwoKeys(e *pb.Epoch, first, second *player, units uint64) {
+	switch {
+	case !m.hasOutages():
+		m.claim(e, first, units/2, units/2)
+		m.claim(e, second, units-units/2, units-units/2)
+	case first.score == 0:
+		m.claim(e, first, units, units)
+	default:
+		m.claim(e, second, units-first.score, units-first.score)
 	}
 }
 

@@ -53,6 +53,8 @@ type Court struct {
 
 	// classes has the sealed epoch as each class has it.
 	classes []*pb.Epoch
+	// covering is by class too.
+	covering []vote.Covering
 	// rounds has no second item if the epoch has no second committees.
 	rounds [2]*vote.Round
 	// These are by claim. Counting a valid vote touches only cast and patience, which nearly fit the nearest caches.
@@ -112,7 +114,8 @@ func New(config Config) *Court {
 		for claim := part.FirstClaim; part.Has(claim); claim++ {
 			c.claims[claim].class, c.claims[claim].small = uint8(len(c.classes)), part.Small
 		}
-		c.classes = append(c.classes, protocol.InClass(config.Epoch, part.Class))
+		class := protocol.InClass(config.Epoch, part.Class)
+		c.classes, c.covering = append(c.classes, class), append(c.covering, vote.CoveringWith(class.GetIdleSlots()))
 	}
 	parallel.Runs(validators, validatorsAWorker, func(from, to int) {
 		for row := from; row < to; row++ {

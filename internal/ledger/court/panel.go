@@ -55,6 +55,8 @@ func (c *Court) firstPanel(claim uint32) panel {
 	return panel{c.cast[claim][:], c.claims[claim].invalid[:], &c.claims[claim]}
 }
 
+func (c *Court) coveringOf(claim uint32) *vote.Covering { return &c.covering[c.claims[claim].class] }
+
 // panel returns the votes of a claim's committee and the samples that it is asked for. Both are empty if it is not called.
 func (c *Court) panel(claim, round uint32) (panel, vote.Samples) {
 	if round == protocol.FirstRound {
@@ -125,24 +127,24 @@ func (p panel) count() (valid, invalid int) {
 	return valid, invalid
 }
 
-// valid returns the positions of a first committee that have voted valid.
-func (p panel) valid() (valid positions) {
+// valid returns those of some positions of a first committee that have voted valid.
+func (p panel) valid(among *vote.Covering) (valid positions) {
 	for half := range valid {
 		if p.marked() {
-			valid[half] = p.cast[half].Load() &^ p.invalid[half].Load()
+			valid[half] = among[half] & p.cast[half].Load() &^ p.invalid[half].Load()
 		}
 	}
 	return valid
 }
 
-// covered returns the listed samples that the valid votes cover.
-func (p panel) covered(listed vote.Samples) vote.Samples {
+// covered returns the listed samples that the valid votes at some positions cover.
+func (p panel) covered(by *vote.Covering, listed vote.Samples) vote.Samples {
 	if !p.marked() {
 		return vote.Samples{}
 	}
 	var words [len(secondBits{})]uint64
 	for i := range p.cast {
-		words[i] = p.cast[i].Load() &^ p.invalid[i].Load()
+		words[i] = by.Word(i) & p.cast[i].Load() &^ p.invalid[i].Load()
 	}
 	return vote.Covered(words[:len(p.cast)], listed)
 }

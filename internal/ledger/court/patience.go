@@ -32,7 +32,7 @@ func (p *patience) spend(position uint16) (spent bool) {
 }
 
 // patience returns how many valid votes a claim can take before it needs another look.
-func (o *outlook) patience(first panel) patience {
+func (o *outlook) patience(first panel, by *vote.Covering) patience {
 	votes := o.votesToCover()
 	switch {
 	case o.closed():
@@ -45,7 +45,7 @@ func (o *outlook) patience(first panel) patience {
 		return patienceOf(votes)
 	}
 	// It is not accepted before its worst sample is covered, and few positions can do that.
-	from, lacking := vote.Thinnest(first.valid(), o.uncovered)
+	from, lacking := vote.Thinnest(first.valid(by), o.uncovered)
 	return patience{uint8(max(lacking, 1)), uint8(from)}
 }
 

@@ -25,16 +25,16 @@ func (s *Sitting) PassMilestone() {
 
 // uncovered returns the samples of a claim that nobody has vouched for.
 func (s *Sitting) uncovered(index uint32, known *status) vote.Samples {
-	byVotes := s.firstPanel(index).covered(vote.All())
-	return byVotes.Union(known.bySecond()).Without(known.disputed).Union(known.byKeepers).Complement()
+	byVotes := s.firstPanel(index).covered(s.coveringOf(index), vote.All())
+	return byVotes.Union(s.bySecond(index, known)).Without(known.disputed).Union(known.byKeepers).Complement()
 }
 
 // bySecond returns the samples that the second committee covers.
-func (s *status) bySecond() vote.Samples {
-	if s.second == nil {
+func (c *Court) bySecond(index uint32, known *status) vote.Samples {
+	if known.second == nil {
 		return vote.Samples{}
 	}
-	return s.second.panel().covered(s.second.listed)
+	return known.second.panel().covered(c.coveringOf(index), known.second.listed)
 }
 
 // tally is a committee's count at one moment.
@@ -84,7 +84,7 @@ func (s *Sitting) hasNews(index uint32) bool {
 		return false
 	}
 	is := s.outlook(index, was)
-	s.patience[index] = is.patience(s.firstPanel(index))
+	s.patience[index] = is.patience(s.firstPanel(index), s.coveringOf(index))
 	if is.verdict == nil {
 		return is.accepted != was.accepted || s.judge(index, &is.status, is.first) != conclusion{}
 	}
@@ -113,7 +113,7 @@ func (s *Sitting) review(index uint32) {
 	}
 	s.setStatus(index, &is)
 	o.status = is
-	s.patience[index] = o.patience(s.firstPanel(index))
+	s.patience[index] = o.patience(s.firstPanel(index), s.coveringOf(index))
 }
 
 // conclusion is the substance of a fact. Its zero value means that there is none yet.
@@ -160,7 +160,7 @@ func (s *Sitting) resolve(index uint32, known *status) conclusion {
 		return conclusion{pb.Outcome_OUTCOME_ABANDONED, pb.Basis_BASIS_UNOPENED}
 	case !known.accepted:
 		return conclusion{}
-	case !known.bySecond().Empty():
+	case !s.bySecond(index, known).Empty():
 		return conclusion{pb.Outcome_OUTCOME_UPHELD, pb.Basis_BASIS_SECOND_COMMITTEE}
 	}
 	return conclusion{pb.Outcome_OUTCOME_UPHELD, pb.Basis_BASIS_RERUN}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -54,7 +55,8 @@ func coveredBy(epoch *pb.Epoch, round uint32, votes []byte, among vote.Samples) 
 	if len(votes) == 0 || len(votes) != protocol.CommitteeSize(epoch, round) {
 		return vote.Samples{}
 	}
-	return vote.NewRound(epoch, round).CoveredBy(votes, among)
+	rules := vote.NewRound(epoch, round)
+	return rules.CoveredBy(rules.WithoutIdle(votes, epoch.GetIdleSlots()), among)
 }
 
 func (t *text) cover(epoch *pb.Epoch, c *pb.ClaimRecord) {
@@ -64,6 +66,9 @@ func (t *text) cover(epoch *pb.Epoch, c *pb.ClaimRecord) {
 	}
 	t.say("Of its %d samples, keepers ran %d, and the first committee's votes cover %d more: each has at least %d valid slots of the %d that check it.",
 		puzzle.Samples, cover.Keepers.Len(), cover.First.Len(), vote.Need, vote.Window)
+	if epoch.GetIdleSlots() > 0 {
+		t.say("%s", IdleSlots(epoch))
+	}
 	if !cover.Second.Empty() {
 		t.say("The second committee's votes cover %s.", sampleList(cover.Second))
 	}
@@ -74,6 +79,12 @@ func (t *text) cover(epoch *pb.Epoch, c *pb.ClaimRecord) {
 	default:
 		t.say("It cannot be accepted until there is cover for %s.", sampleList(missing))
 	}
+}
+
+// IdleSlots says why some slots cover nothing. The epoch is as their class has it.
+func IdleSlots(epoch *pb.Epoch) string {
+	return fmt.Sprintf("The weight is %d%% below its peak, so %d slots of each %d cover no sample, and keepers run more.",
+		100*epoch.GetIdleSlots()/committee.Slots, epoch.GetIdleSlots(), committee.Slots)
 }
 
 // sampleList gives a set as runs, such as "samples 0, 1, 17 to 25".

@@ -200,7 +200,9 @@ type GetSettingsResponse struct {
 	Usage []*Usage `protobuf:"bytes,163,rep,name=usage,proto3" json:"usage,omitempty"`
 	AsOf  *AsOf    `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// As in Checkpoint, if they were asked for.
-	AddressKeys   []*AddressKey `protobuf:"bytes,70200,rep,name=address_keys,json=addressKeys,proto3" json:"address_keys,omitempty"`
+	AddressKeys []*AddressKey `protobuf:"bytes,70200,rep,name=address_keys,json=addressKeys,proto3" json:"address_keys,omitempty"`
+	// The classes whose peak of weight the next settlement resets. Main is empty.
+	ResetPeaks    []string `protobuf:"bytes,70000,rep,name=reset_peaks,json=resetPeaks,proto3" json:"reset_peaks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +359,13 @@ func (x *GetSettingsResponse) GetAsOf() *AsOf {
 func (x *GetSettingsResponse) GetAddressKeys() []*AddressKey {
 	if x != nil {
 		return x.AddressKeys
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetResetPeaks() []string {
+	if x != nil {
+		return x.ResetPeaks
 	}
 	return nil
 }
@@ -1824,7 +1833,7 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x12GetSettingsRequest\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12%\n" +
 	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\x12,\n" +
-	"\x11with_address_keys\x18\xb8\xa4\x04 \x01(\bR\x0fwithAddressKeys\"\xb7\x06\n" +
+	"\x11with_address_keys\x18\xb8\xa4\x04 \x01(\bR\x0fwithAddressKeys\"\xda\x06\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1845,7 +1854,9 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\fnext_classes\x18\x8c\x01 \x03(\v2\x0f.assay.v1.ClassR\vnextClasses\x12&\n" +
 	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\x12%\n" +
 	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\x129\n" +
-	"\faddress_keys\x18\xb8\xa4\x04 \x03(\v2\x14.assay.v1.AddressKeyR\vaddressKeys\"\xe8\x01\n" +
+	"\faddress_keys\x18\xb8\xa4\x04 \x03(\v2\x14.assay.v1.AddressKeyR\vaddressKeys\x12!\n" +
+	"\vreset_peaks\x18\xf0\xa2\x04 \x03(\tR\n" +
+	"resetPeaks\"\xe8\x01\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +

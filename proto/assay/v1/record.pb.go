@@ -2159,7 +2159,9 @@ type TableOrigin struct {
 	// Under rules 2, how many had carried any old weights over.
 	CarriedEpochs uint32 `protobuf:"varint,2,opt,name=carried_epochs,json=carriedEpochs,proto3" json:"carried_epochs,omitempty"`
 	// Under a reward pool, the highest total pace so far.
-	PeakPace      uint64 `protobuf:"varint,150,opt,name=peak_pace,json=peakPace,proto3" json:"peak_pace,omitempty"`
+	PeakPace uint64 `protobuf:"varint,150,opt,name=peak_pace,json=peakPace,proto3" json:"peak_pace,omitempty"`
+	// The highest total weight since the operator last reset it, in the table's units.
+	PeakWeight    uint64 `protobuf:"varint,70001,opt,name=peak_weight,json=peakWeight,proto3" json:"peak_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2211,6 +2213,13 @@ func (x *TableOrigin) GetCarriedEpochs() uint32 {
 func (x *TableOrigin) GetPeakPace() uint64 {
 	if x != nil {
 		return x.PeakPace
+	}
+	return 0
+}
+
+func (x *TableOrigin) GetPeakWeight() uint64 {
+	if x != nil {
+		return x.PeakWeight
 	}
 	return 0
 }
@@ -4205,6 +4214,8 @@ type Order struct {
 	AlreadyPaid bool `protobuf:"varint,183,opt,name=already_paid,json=alreadyPaid,proto3" json:"already_paid,omitempty"`
 	// The class that params are for, if that is not the main one. Without replaces_params, the order adds it.
 	Class string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
+	// This class's weight in the open epoch becomes its peak. The main class has the empty name.
+	ResetPeak *string `protobuf:"bytes,70001,opt,name=reset_peak,json=resetPeak,proto3,oneof" json:"reset_peak,omitempty"`
 	// The class ends with the open epoch.
 	RetireClass bool `protobuf:"varint,141,opt,name=retire_class,json=retireClass,proto3" json:"retire_class,omitempty"`
 	// Before rules 7, closes the list of backups to keepers, or opens it. Later it has no effect.
@@ -4469,6 +4480,13 @@ func (x *Order) GetAlreadyPaid() bool {
 func (x *Order) GetClass() string {
 	if x != nil {
 		return x.Class
+	}
+	return ""
+}
+
+func (x *Order) GetResetPeak() string {
+	if x != nil && x.ResetPeak != nil {
+		return *x.ResetPeak
 	}
 	return ""
 }
@@ -7903,6 +7921,7 @@ type ClassEpoch struct {
 	Validators    uint32 `protobuf:"varint,8,opt,name=validators,proto3" json:"validators,omitempty"`
 	PeakPace      uint64 `protobuf:"varint,9,opt,name=peak_pace,json=peakPace,proto3" json:"peak_pace,omitempty"`
 	ReadyWeight   uint64 `protobuf:"varint,10,opt,name=ready_weight,json=readyWeight,proto3" json:"ready_weight,omitempty"`
+	IdleSlots     uint32 `protobuf:"varint,70001,opt,name=idle_slots,json=idleSlots,proto3" json:"idle_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8007,6 +8026,13 @@ func (x *ClassEpoch) GetReadyWeight() uint64 {
 	return 0
 }
 
+func (x *ClassEpoch) GetIdleSlots() uint32 {
+	if x != nil {
+		return x.IdleSlots
+	}
+	return 0
+}
+
 // An epoch's phase, times and counts. A time is 0 until it is known.
 type Epoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -8048,6 +8074,8 @@ type Epoch struct {
 	DueAt int64 `protobuf:"varint,22,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
 	// Under a reward pool, the total pace that the pool is shared over. The settlement raises it to total_pace.
 	PeakPace uint64 `protobuf:"varint,150,opt,name=peak_pace,json=peakPace,proto3" json:"peak_pace,omitempty"`
+	// How many of a first committee's slots cover no sample, since that part of the peak's weight is missing.
+	IdleSlots uint32 `protobuf:"varint,70001,opt,name=idle_slots,json=idleSlots,proto3" json:"idle_slots,omitempty"`
 	// With surprise, the number and the time of the draw that is under way, or that won.
 	Draw   uint32 `protobuf:"varint,151,opt,name=draw,proto3" json:"draw,omitempty"`
 	DrawAt int64  `protobuf:"varint,152,opt,name=draw_at,json=drawAt,proto3" json:"draw_at,omitempty"`
@@ -8275,6 +8303,13 @@ func (x *Epoch) GetDueAt() int64 {
 func (x *Epoch) GetPeakPace() uint64 {
 	if x != nil {
 		return x.PeakPace
+	}
+	return 0
+}
+
+func (x *Epoch) GetIdleSlots() uint32 {
+	if x != nil {
+		return x.IdleSlots
 	}
 	return 0
 }
@@ -8615,11 +8650,13 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06Cutoff\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"|\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\x9f\x01\n" +
 	"\vTableOrigin\x12(\n" +
 	"\x06params\x18\x01 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12%\n" +
 	"\x0ecarried_epochs\x18\x02 \x01(\rR\rcarriedEpochs\x12\x1c\n" +
-	"\tpeak_pace\x18\x96\x01 \x01(\x04R\bpeakPace\"\x98\x01\n" +
+	"\tpeak_pace\x18\x96\x01 \x01(\x04R\bpeakPace\x12!\n" +
+	"\vpeak_weight\x18\xf1\xa2\x04 \x01(\x04R\n" +
+	"peakWeight\"\x98\x01\n" +
 	"\x05Class\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x128\n" +
@@ -8798,8 +8835,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xe0\n" +
-	"\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\x95\v\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -8836,16 +8872,19 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06freeze\x18\xb5\x01 \x03(\fR\x06freeze\x12\x13\n" +
 	"\x04thaw\x18\xb6\x01 \x03(\fR\x04thaw\x12\"\n" +
 	"\falready_paid\x18\xb7\x01 \x01(\bR\valreadyPaid\x12\x15\n" +
-	"\x05class\x18\x8c\x01 \x01(\tR\x05class\x12\"\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\x12$\n" +
+	"\n" +
+	"reset_peak\x18\xf1\xa2\x04 \x01(\tH\x03R\tresetPeak\x88\x01\x01\x12\"\n" +
 	"\fretire_class\x18\x8d\x01 \x01(\bR\vretireClass\x12)\n" +
-	"\rclose_backups\x18\xa2\x01 \x01(\bH\x03R\fcloseBackups\x88\x01\x01\x12;\n" +
+	"\rclose_backups\x18\xa2\x01 \x01(\bH\x04R\fcloseBackups\x88\x01\x01\x12;\n" +
 	"\flist_backups\x18ԣ\x04 \x03(\v2\x16.assay.v1.ListedBackupR\vlistBackups\x12\x16\n" +
 	"\x05keeps\x18\xe1\xd4\x03 \x01(\tR\x05keeps\x127\n" +
 	"\vaddress_key\x18\xb8\xa4\x04 \x01(\v2\x14.assay.v1.AddressKeyR\n" +
 	"addressKeyB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_keyB\x10\n" +
-	"\x0e_forget_backupB\x10\n" +
+	"\x0e_forget_backupB\r\n" +
+	"\v_reset_peakB\x10\n" +
 	"\x0e_close_backups\"9\n" +
 	"\aUpgrade\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -9175,7 +9214,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tdisplaced\x18\x0e \x01(\rR\tdisplaced\x12%\n" +
 	"\x0eknown_verdicts\x18\x0f \x01(\rR\rknownVerdicts\x12\x1a\n" +
 	"\baccepted\x18\x10 \x01(\rR\baccepted\x12&\n" +
-	"\x0eaccepted_small\x18\x8c\x01 \x01(\rR\racceptedSmall\"\xec\x02\n" +
+	"\x0eaccepted_small\x18\x8c\x01 \x01(\rR\racceptedSmall\"\x8d\x03\n" +
 	"\n" +
 	"ClassEpoch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
@@ -9192,8 +9231,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"validators\x12\x1b\n" +
 	"\tpeak_pace\x18\t \x01(\x04R\bpeakPace\x12!\n" +
 	"\fready_weight\x18\n" +
-	" \x01(\x04R\vreadyWeight\"\xf4\n" +
+	" \x01(\x04R\vreadyWeight\x12\x1f\n" +
 	"\n" +
+	"idle_slots\x18\xf1\xa2\x04 \x01(\rR\tidleSlots\"\x95\v\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -9222,7 +9262,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\vupgraded_at\x18\x15 \x01(\x03R\n" +
 	"upgradedAt\x12\x15\n" +
 	"\x06due_at\x18\x16 \x01(\x03R\x05dueAt\x12\x1c\n" +
-	"\tpeak_pace\x18\x96\x01 \x01(\x04R\bpeakPace\x12\x13\n" +
+	"\tpeak_pace\x18\x96\x01 \x01(\x04R\bpeakPace\x12\x1f\n" +
+	"\n" +
+	"idle_slots\x18\xf1\xa2\x04 \x01(\rR\tidleSlots\x12\x13\n" +
 	"\x04draw\x18\x97\x01 \x01(\rR\x04draw\x12\x18\n" +
 	"\adraw_at\x18\x98\x01 \x01(\x03R\x06drawAt\x12%\n" +
 	"\x0ecarried_epochs\x18\x17 \x01(\rR\rcarriedEpochs\x122\n" +

@@ -146,6 +146,7 @@ export class Market {
     if (dice.oneIn(12)) order.closeBackups = dice.oneIn(2);
     if (this.scene.version >= 6 && dice.oneIn(8))
       order.keeps = dice.pick(["operator key", "recovery", `class ${dice.pick(CLASSES)}`]);
+    if (this.scene.version >= 7 && dice.oneIn(60)) order.resetPeak = dice.pick([MAIN, ...CLASSES]);
     if (dice.oneIn(12)) order.holdEpoch = dice.pick([0n, books.epoch]);
     if (dice.oneIn(3) && !order.class && !order.upgrade)
       return this.keyring.give("market", order, dice.pick(this.keyring.payers).key);
