@@ -1,5 +1,7 @@
 # Cheats did better than the stated odds and costs
 
+> **Later:** The cures for a second key and for a flood under a pool [were played](what-a-cheat-still-gains.md), and both are now stated limits.
+
 Model testers showed the first three on real processes. The tournament had shown the last two.
 
 **A change of units took a large class's committees for an epoch.** The seal compared old weights with the new minimum score. Rules 6 take the minimum score under which the weights were measured (`TestAChangeOfUnitsLeavesALargeClassItsCommittees`).

@@ -1,6 +1,6 @@
 # The weight table under mass absence
 
-> **Later:** A flood that grew slowly got past the 90%. Under rules 3 [every epoch blends](two-formulas.md), and [other units are scaled once](first-weights.md).
+> **Later:** A flood that grew slowly got past the 90%. Under rules 3 [every epoch blends](two-formulas.md), and [other units are scaled once](first-weights.md). Under rules 7 [a lasting flood captures no committee](idle-slots.md).
 
 **Decision.** Scores become the weights only if they back 90% of the weight that stays. Otherwise every key moves a fifth of the way. In other units, those who got through share out only a fifth of their own weight. A score counts by its pace, so that overtime adds no weight.
 

@@ -140,3 +140,31 @@ func TestKeepingOthersOutOfAPoolRaisesNoPay(t *testing.T) {
 		}
 	}
 }
+
+// journal/what-a-cheat-still-gains.md has these figures under the one cure that is known.
+func TestUnderAPoolAFloodGainsOnlyTheWorkThatItHidesAndOthersFaultsCostNothing(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	const joinIn = 4
+	pool := tournament.Events{Pool: true}
+	keptOut := func(share float64, from tournament.Step, in tournament.Epochs) int64 {
+		s := tournament.Strategy{Events: pool, Flood: tournament.Flood{From: from, Share: share, In: in}}
+		return tournament.Play(t, s, tournament.Setting{Hosts: 40, Share: half, Epochs: sized(20, 100), Score: 1_000_000}).Cartel.Net
+	}
+	calm, grown := keptOut(0, tournament.Nothing, tournament.Epochs{}), keptOut(0.2, tournament.Claiming, tournament.Epochs{Last: joinIn - 1})
+	for _, c := range []struct {
+		name        string
+		got, beside int64
+		least, most float64
+	}{
+		{"a cartel keeps all others from raising", keptOut(1, tournament.Raising, tournament.Epochs{First: joinIn}), calm, 0, 101},
+		{"a cartel keeps out newcomers with a tenth of the work", keptOut(0.2, tournament.Claiming, tournament.Epochs{}), grown, 0, 111},
+		{"honest hosts work on while the others are down", keptOut(1, tournament.Claiming, tournament.Epochs{First: joinIn}), calm, 100, 101},
+	} {
+		pay := percent(c.got, c.beside)
+		if pay < c.least || pay > c.most {
+			t.Errorf("when %s, they earn %.2f%%", c.name, pay)
+		}
+		t.Logf("| %s | %.2f |", c.name, pay)
+	}
+}
