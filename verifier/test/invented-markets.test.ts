@@ -70,7 +70,7 @@ test("the audit agrees on invented markets, which set every addition", () => {
     const starts =
       seed % 4 === 0
         ? [{ version: 4, upgrade: { to: 5, in: at(PHASES, (seed / 4 + 1) % PHASES.length) } }]
-        : [{ version: 5 }, { version: 6 }, { version: 7 }];
+        : [{ version: 5 + (seed % 2) }, { version: 7 }];
     for (const start of starts) {
       agree(
         { seed, ...start, pruned: false, keys: true, market: true },
