@@ -212,6 +212,24 @@ func TestAPoolThatAPastPeakHoldsDownAlertsUntilItIsReset(t *testing.T) {
 	p.scrape(1).wantFiring("AssayWeightUnbacked")
 }
 
+func TestWeightThatStaysBelowItsPeakAlertsUntilThatIsReset(t *testing.T) {
+	t.Parallel()
+	const hours = 60
+	n := newNetwork(t, keepertest.Options{})
+	n.play(n.Hosts, n.Hosts)
+	for range 4 {
+		n.play(n.Hosts[2:], n.Hosts[2:])
+	}
+	p := n.prometheus()
+	const alert = `ALERTS{alertstate="firing",alertname="AssayWeightBelowPeak"}`
+	p.scrape(5*hours).want(alert, nil)
+	p.scrape(2*hours).want(alert, []string{"AssayWeightBelowPeak"})
+	get(0, n.AsOperator().ResetPeak(t.Context()))
+	n.play(n.Hosts[2:], n.Hosts[2:])
+	n.play(n.Hosts[2:], n.Hosts[2:])
+	p.scrape(1).want(alert, nil)
+}
+
 func TestLeasedHostsAlertOnlyOnceTheyAreMany(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{})

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // purse is what the logs have shown so far of a host, or of an owner with its machines.
@@ -70,9 +71,9 @@ func (c *cashier) readEpoch(rec *record) {
 			c.credit([]byte(key), amount, 0)
 		}
 	}
-	carriedOut := map[string]*pb.PastOrder{}
+	carriedOut := map[protocol.OrderKey]*pb.PastOrder{}
 	for _, past := range rec.log.After.GetOrders() {
-		carriedOut[past.GetId()] = past
+		carriedOut[protocol.KeyOfPastOrder(past)] = past
 	}
 	for entry, command := range rec.log.Commands() {
 		if i := command.GetInstruction(); i != nil && c.isNew(string(i.GetSignature())) {
@@ -82,7 +83,7 @@ func (c *cashier) readEpoch(rec *record) {
 			c.purseOf(o.GetOwner()).wish(o.GetAddress(), entry.GetStamp(), o.GetWithdrawal(), false)
 			c.places[string(o.GetToken().GetKey())] += int(o.GetToken().GetMachines())
 		}
-		if past := carriedOut[command.GetOrder().GetId()]; past != nil && c.isNew(past.GetId()) {
+		if past := pastOf(command, carriedOut); past != nil && c.isNew(past.GetId()+string(past.GetContentHash())) {
 			c.readOrder(command.GetOrder(), past.GetShort(), entry.GetStamp())
 		}
 	}
@@ -93,6 +94,14 @@ func (c *cashier) readEpoch(rec *record) {
 	for key, h := range rec.hosts {
 		c.purseOf([]byte(key)).earned += h.GetPayout().GetReward()
 	}
+}
+
+// pastOf returns the order that was carried out with a command's ID and content, or nil.
+func pastOf(command *pb.Command, carriedOut map[protocol.OrderKey]*pb.PastOrder) *pb.PastOrder {
+	if command.GetOrder() == nil {
+		return nil
+	}
+	return carriedOut[protocol.KeyOfOrder(command.GetOrder())]
 }
 
 func (p *purse) wish(address string, from int64, withdrawal uint64, closes bool) {

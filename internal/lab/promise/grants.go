@@ -1,11 +1,11 @@
 package promise
 
 import (
-	"maps"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const dayMs = 24 * 60 * 60 * 1000
@@ -44,12 +44,12 @@ func CheckGrants(network *pb.Network, logs []*history.Log) Result {
 
 // check requires that each order which an epoch carried out was its key's to give, when that signature was first logged.
 func (k *keyring) check(log *history.Log, result *Result) {
-	carriedOut, logged, explained := map[string]*pb.PastOrder{}, map[string]bool{}, map[string]bool{}
+	carriedOut, logged, explained := map[protocol.OrderKey]*pb.PastOrder{}, map[string]bool{}, map[*pb.PastOrder]bool{}
 	for _, past := range log.After.GetOrders() {
-		carriedOut[past.GetId()] = past
+		carriedOut[protocol.KeyOfPastOrder(past)] = past
 	}
 	for _, past := range log.Before.GetOrders() {
-		delete(carriedOut, past.GetId())
+		delete(carriedOut, protocol.KeyOfPastOrder(past))
 	}
 	for entry, command := range log.Commands() {
 		o := command.GetOrder()
@@ -57,21 +57,23 @@ func (k *keyring) check(log *history.Log, result *Result) {
 			continue
 		}
 		logged[string(o.GetSignature())] = true
-		signer, past := signerOf(o, k.first), carriedOut[o.GetId()]
+		signer, past := signerOf(o, k.first), pastOf(command, carriedOut)
 		move := movement{entry.GetStamp(), amountOf(o, past)}
 		switch {
 		case o.GetRecovery().GetTakeOver():
 			k.takeOver(signer, o)
-		case past == nil || explained[o.GetId()]:
+		case past == nil || explained[past]:
 		case k.allows(signer, o, move):
 			k.carryOut(signer, o, move, entry.GetIndex())
-			explained[o.GetId()] = true
+			explained[past] = true
 		default:
-			explained[o.GetId()] = false
+			explained[past] = false
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(explained)) {
-		result.expect(explained[id], "order %s was carried out, and no key that signed it had the right", id)
+	for _, past := range log.After.GetOrders() {
+		if hadTheRight, wasLogged := explained[past]; wasLogged {
+			result.expect(hadTheRight, "order %s was carried out, and no key that signed it had the right", past.GetId())
+		}
 	}
 }
 

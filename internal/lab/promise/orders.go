@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/lab/history"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // order is all that the operator learnt of one order.
@@ -55,18 +56,23 @@ func (o *order) promise() string {
 
 // carriedOut returns an epoch's orders in turn, as they were sent. Only a market records that, so elsewhere they are the log's.
 func (r *run) carriedOut(rec *record) (done []*pb.Order) {
-	known := map[string]*pb.Order{}
+	known := map[string][]*pb.Order{}
 	for _, command := range rec.log.Commands() {
 		if o := command.GetOrder(); o != nil && !r.Terms.GetMarket() {
-			known[o.GetId()] = o
+			known[o.GetId()] = append(known[o.GetId()], o)
 		}
 	}
 	for id, sent := range r.orders {
-		known[id] = sent.Order
+		known[id] = []*pb.Order{sent.Order}
 	}
 	for _, past := range rec.log.After.GetOrders() {
-		if o := known[past.GetId()]; o != nil && past.GetEpoch() == rec.Number {
-			done = append(done, o)
+		if tries := known[past.GetId()]; tries != nil && past.GetEpoch() == rec.Number {
+			// Several roles can use one ID. If no content fits, the last try is still what should have happened.
+			fits := slices.IndexFunc(tries, func(o *pb.Order) bool { return protocol.KeyOfOrder(o) == protocol.KeyOfPastOrder(past) })
+			if fits < 0 {
+				fits = len(tries) - 1
+			}
+			done = append(done, tries[fits])
 		}
 	}
 	return done

@@ -11,7 +11,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// In a build that knows later rules than 5, most networks are founded under the rules before its own, and upgraded
+// Most networks are founded under the rules before this build's own, and upgraded
 // as the faults strike. A keeper of the earlier release is this build, told that it knows no more than those.
 
 const (
@@ -25,10 +25,12 @@ const (
 type rollout struct {
 	// pending lasts until the rules change, and ordered while the last order that was carried out is for that.
 	pending, ordered bool
+	// never is set for a network that must begin under the newest rules.
+	never bool
 }
 
 func (w *world) planRollout() {
-	if earlierRules < protocol.Version5 || !w.chance(rolloutSchedules) {
+	if w.rollout.never || !w.chance(rolloutSchedules) {
 		return
 	}
 	w.genesis.Version, w.rollout.pending = earlierRules, true
