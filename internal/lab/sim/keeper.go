@@ -85,7 +85,7 @@ func (k *keeper) start() {
 		return
 	}
 	k.w.note("start", k.id)
-	p := &process{keeper: k, started: k.w.now}
+	p := &process{keeper: k, started: k.w.now, release: k.newestRules}
 	k.process = p
 	if err := p.open(); err != nil {
 		p.halt(err)
@@ -111,7 +111,7 @@ func (p *process) open() error {
 	}
 	p.core, err = core.New(core.Config{
 		ID: p.id, Network: w.network, Genesis: w.genesis, Archive: p.archive, KeepOpenings: w.keepOpenings, Proofs: p.proofs,
-		Signer: p.signer(), Skipped: p.checkBlame, NewestRules: p.newestRules, NotesWait: p.logNotesSoon,
+		Signer: p.signer(), Skipped: p.checkBlame, NewestRules: p.release, NotesWait: p.logNotesSoon,
 		Combine: ledgertest.Combine, Sign: sign, Prepared: func(*pb.Roster) bool { return true }, FirstNonce: w.rand.Uint64(),
 	})
 	if err != nil {

@@ -24,6 +24,8 @@ type process struct {
 	archive *archive.Archive
 	proofs  *proofs.Store
 	started time.Duration
+	// release is the keeper's newestRules at the start. A later change takes a restart.
+	release uint32
 
 	// leaderlessAt is the record time at which it last had no leader.
 	leaderlessAt int64

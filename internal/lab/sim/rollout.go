@@ -119,7 +119,7 @@ func (p *process) haltsAsOutdated(reason error) bool {
 }
 
 func (p *process) checkRelease() {
-	if p.newestRules == earlierRules && p.core.View().Rules() > earlierRules {
+	if p.release == earlierRules && p.core.View().Rules() > earlierRules {
 		p.w.fail("P7", "keeper %d runs rules that it does not know", p.id)
 	}
 }
