@@ -35,7 +35,10 @@ replace() { rm payments.key && assay keys payments "$(assay keys new payments.ke
 		}
 		p.Play()
 	}
-	p.wantExit("assay payouts delay 1ms && mv $market/spare.key safe.key", 0, "Made ")
+	p.wantExit("assay payouts delay 1ms", 0, "Made ")
+	p.wantExit("cp payments.key first.key && replace", 0, "address key 2")
+	p.wantExit("assay payouts due --payments-key first.key", 2, "cannot read hosts' addresses")
+	p.wantExit("! assay keys grant $(assay keys new clerk.key) --may hold 2>&1 | grep -i 'address' && mv $market/spare.key safe.key", 0, "")
 	p.Play()
 	giveAddresses(p.Hosts[:3]...)
 	// The last host copies another's address, which so holds up nobody else.
@@ -45,8 +48,9 @@ replace() { rm payments.key && assay keys payments "$(assay keys new payments.ke
 	p.wantExit("pay", 0, "addresses that this key can read. Accounts: 1.")
 
 	// The key leaks, and is replaced with its own help. The leaked one reads no later address.
-	p.wantExit("cp payments.key leaked.key && replace && pay", 2, "assay payouts rekey")
-	p.wantExit("assay payouts rekey --with leaked.key --spare $(assay keys new safe.key)", 0, "address key 2")
+	p.wantExit("cp payments.key leaked.key && replace", 0, "Now run `assay payouts rekey`")
+	p.wantExit("pay", 2, "assay payouts rekey")
+	p.wantExit("assay payouts rekey --with leaked.key --spare $(assay keys new safe.key)", 0, "address key 3")
 	giveAddresses(p.Hosts[3])
 	p.wantExit("assay payouts due --payments-key leaked.key", 2, "cannot read hosts' addresses")
 	p.wantExit("assay payouts due --payments-key payments.key | grep -c ' host-.$'", 0, "4")

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestPayoutsAreMadeExactlyOnceThroughCrashes(t *testing.T) {
@@ -110,6 +111,7 @@ func TestNoRunSucceedsWhileTheBankDisagreesWithADebit(t *testing.T) {
 	id := p.payments()[0].id
 	for lie, text := range map[string]string{
 		id + ",returned,90": "reports 90 for it", id + ",sent,100": "sent 2 times", id + ",pending,100": "though it was sent",
+		"$'" + id + ",returned,100\\n" + id + ",pending,100'": "though it was returned",
 		id + ",paid,100": "lacks a state", "connecting": "must print only",
 	} {
 		p.wantExit("echo "+lie+" >lies; pay", 4, text)
@@ -198,5 +200,81 @@ credit() { assay credit --operator-key bounce.key --earnings --force --id "${1##
 	p.wantExit("touch down; pay", 4, `the payout "2027/01/09" is not checked`)
 	p.wantExit("rm down; printf 'name,amount\\nhost-0,5\\n' >payouts/other.csv; pay", 4, "no file of `assay payouts due`")
 	p.wantExit("rm payouts/other.csv; pay", 0, "")
+	p.wantAllPaid(earned)
+}
+
+func TestAPaymentThatComesBackBetweenTwoRunsIsCreditedThoughItsWatchIsOver(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
+	// The bank has since forgotten another payment, which is no fault after so long.
+	p.wantExit("pay && sed -i 1s/sent/returned/ bank.log && sed -n 2p bank.log >old && sed -i 2d bank.log", 0, "")
+	p.wantExit("pay --watch 1ms && cat old >>bank.log", 0, "Returned 100")
+	p.wantAllPaid(earned)
+}
+
+func TestOnlyAKeyThatMayDebitMakesAFolderLookOld(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	p.functions += `grant() { assay keys grant "$(assay keys new "$1.key")" --limit 999 "${@:2}"; }
+take() { assay credit --operator-key "$1.key" --id "payouts run 1" host-0 "$2"; }
+`
+	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
+	p.wantExit(`set -e; grant site --may deposit --role site; take site 1; grant thief --may deposit; take thief 2; assay keys revoke "$(assay keys new thief.key)"
+		grant first --may debit --role first; pay --payments-key first.key; assay keys revoke "$(assay keys new first.key)"`, 0, "Sent 300")
+	earned = append(earned, p.earn("more", 3, func(int) uint64 { return 100 })...)
+	p.wantExit("rm -r payouts; pay", 4, `lacks the payout "payouts run 1"`)
+	p.settle()
+	p.wantExit("pay --reconcile", 0, "")
+	p.wantAllPaid(earned)
+}
+
+func TestARecordThatLacksTheNewestDebitOfItsOwnNetworkStopsThePay(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
+	p.settle()
+	before := p.lastCheckpoint()
+	p.finish()
+	// Noting the new network's ID in the file stands for a keeper that is put back, and keeps its ID.
+	p.Cluster = keepertest.New(t, keepertest.Options{From: before})
+	p.allow()
+	p.wantExit(fmt.Sprintf(`sed -Ei 's/"network":"[^"]+"/"network":"%x"/' payouts/*.payout; pay`, protocol.NetworkID(p.Network)), 4, "lacks the debit")
+	p.wantExit("pay --reconcile", 0, "Sent 0")
+	p.wantAllPaid(earned)
+}
+
+func TestReconcilingSendsNoDebitThatTooFewKeepersHave(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{Keepers: 5}))
+	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
+	p.wantExit("touch dies; pay; rm -r dies payouts", 0, "")
+	p.settle()
+	p.Stop(4)
+	p.Stop(5)
+	p.wantExit("pay --reconcile", 3, "Sent 0")
+	p.wantExit("pay --reconcile --keepers 3", 0, "Sent 300")
+	p.wantAllPaid(earned)
+}
+
+func TestALostDebitIsNotRepeatedBeforeTheLostReturnThatItPaid(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	earned := []weights.Amount{{Key: p.Hosts[0].Public(), Amount: 100, Earnings: true}}
+	p.TakeAddresses(time.Millisecond)
+	p.settle()
+	get(p.AsOperator().Transfer(t.Context(), "earned", earned, operator.Credit))
+	get(0, p.Client.Instruct(t.Context(), p.Hosts[0].Signer, p.AddressOf(p.Hosts[0].Public(), "home")))
+	p.settle()
+	before := p.lastCheckpoint()
+	p.wantExit("pay && sed -i s/sent/returned/ bank.log && pay", 0, "Sent 100 (payments: 1). Returned 100")
+	p.Cluster = keepertest.New(t, keepertest.Options{From: before})
+	p.grant("payments.key", protocol.NoLimit, pb.Right_RIGHT_DEBIT)
+	p.wantExit("pay --reconcile", 4, "the return of payment")
+	p.allow()
+	p.wantExit("pay --reconcile", 0, "")
+	p.settle()
+	p.settle()
+	p.finish()
 	p.wantAllPaid(earned)
 }

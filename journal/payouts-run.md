@@ -37,6 +37,17 @@ The script took lost debits again by itself. But a wrong network file looks the 
 
 A keeper cannot see a debit that is unsent, and "something is due" is true in every epoch. So the run writes the time since which money has waited, to a file that grows stale if no run comes. A second rule needs only keepers, and catches a market that never set the timer up.
 
+## What a model's independent test found
+
+| find | cause | fix |
+| --- | --- | --- |
+| An old folder and a payments key of another role debited a row twice, and paid it once. | The look-up saw only its own role's orders. | It takes any whose key may have debited. |
+| `--reconcile` sent a debit that no backup had. | A look-up waits for no backup. | It repeats the order first. |
+| `--reconcile` with no grant for the bounce key paid a return twice. | It went on to the next lost debit, which took the deposit. | It stops at a return that fails. |
+| With a monthly timer, a bounce on day 2 was never credited. | The watch ended between two runs. | One last look. |
+| A lone keeper that was put back from a snapshot paid twice. | We checked old debits only when the network's ID changed. | Each run looks up the newest. |
+| `returned` and then `sent` in one report passed. | Only the last line counted. | Any earlier return counts too. |
+
 ## Checks
 
 `deploy/payout_test.go` and its neighbours run the program against keepers and the bank in `deploy/testdata`, which refuses, drops, delays and bounces rows. They kill runs ever later, start two at once, and found the network again.

@@ -37,6 +37,7 @@ Readers are the Ed25519 keys that the market has already, mapped to X25519, so t
 - **A refusal can be logged.** The log keeps some refused instructions and owners' orders, so the check for a plain address comes before those.
 - **The holder's key came from one keeper.** The address key had two keepers' word, but an owner's account did not. A liar could have named its own key as the owner's signer, and so got the holder's copy.
 - **Each encryption has a new tag,** so a repeated `host address` began the wait again. It now reads its own addresses first.
+- **A payer that was granted after the delay was set read nothing** until a second command. Older fault cases set a market up in that order, so a change of rights now rekeys by itself while the spare is at hand.
 - **A stored epoch has each changed account whole.** The 384 bytes do not compress, beside 1 KB a host, so an ending leaves out those that did not change.
 
 ## What stays

@@ -30,9 +30,9 @@ func keysCommand() *cobra.Command {
 		},
 		&cobra.Command{
 			Use: "payments PUBLIC-KEY", Short: "Let a key debit and do nothing else, in place of any other", Args: cobra.ExactArgs(1),
-			RunE: f.run(setPaymentsKey),
+			RunE: f.run(f.thenRekey(setPaymentsKey)),
 		},
-		&cobra.Command{Use: "revoke-payments", Short: "Let only the operator's key debit", Args: cobra.NoArgs, RunE: f.run(setPaymentsKey)},
+		&cobra.Command{Use: "revoke-payments", Short: "Let only the operator's key debit", Args: cobra.NoArgs, RunE: f.run(f.thenRekey(setPaymentsKey))},
 	)
 	return cmd
 }

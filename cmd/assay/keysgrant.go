@@ -44,21 +44,21 @@ and each service one of its own. The same order again is a repeat, whichever key
 	cmd.Flags().Uint64Var(&terms.quota, "quota", 0, "the `rows` that each key can order in a day; each order and new account adds 32 (default: a million, or less for a small limit)")
 	cmd.Flags().StringVar(&terms.role, "role", "", "the `name` of the role whose order IDs the keys share (default: the one that a key was given, or its first right of debit, reward, deposit, lease)")
 	cobra.CheckErr(cmd.MarkFlagRequired("may"))
-	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
+	cmd.RunE = f.run(f.thenRekey(func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		grant, badTerms := terms.parse(time.Now())
 		keys, badKeys := readKeys(args)
 		if err := errors.Join(badTerms, badKeys); err != nil {
 			return err
 		}
 		return grantTo(cmd, o, grant, keys)
-	})
+	}))
 	return cmd
 }
 
 func revokeCommand(f *operating) *cobra.Command {
 	return &cobra.Command{
 		Use: "revoke KEY...", Short: "Take all rights from keys that have a grant", Args: cobra.MinimumNArgs(1),
-		RunE: f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
+		RunE: f.run(f.thenRekey(func(cmd *cobra.Command, o operator.Operator, args []string) error {
 			var keys []signing.Key
 			for _, text := range args {
 				// A joint key in hex need not be a usable Ed25519 key.
@@ -69,7 +69,7 @@ func revokeCommand(f *operating) *cobra.Command {
 				keys = append(keys, key)
 			}
 			return grantTo(cmd, o, new(pb.Grant), keys)
-		}),
+		})),
 	}
 }
 

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -33,9 +35,9 @@ func newRekeying(cmd *cobra.Command) *rekeying {
 func rekeyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "rekey", Short: "Let the keys that may debit now, and a spare key, read hosts' addresses", Args: cobra.NoArgs,
-		Long: `Run this whenever you have granted or revoked the right to debit. It makes a new address key,
-whose readers can read all earlier addresses too, so hosts need do nothing. A key that is
-no longer a reader cannot read the addresses that are given from now on.
+		Long: `Make a new address key. Its readers can read all earlier addresses too, so hosts need do nothing.
+A key that is no longer a reader cannot read the addresses that are given from now on.
+"assay keys" does this after a change in who may debit, if spare.key is beside the network file.
 
 It needs the secret of one present reader: the spare key, the operator's, or that of --with.`,
 	}
@@ -57,13 +59,49 @@ It needs the secret of one present reader: the spare key, the operator's, or tha
 		if err != nil {
 			return err
 		}
-		if err := o.SetAddressKey(cmd.Context(), key); err != nil {
-			return err
-		}
-		_, err = fmt.Fprint(cmd.OutOrStdout(), describeReaders(key))
-		return err
+		return setAddressKey(cmd, o, key)
 	})
 	return cmd
+}
+
+// thenRekey follows a change of rights with an address key for those who may debit now, if the spare key is at hand.
+func (f *operating) thenRekey(act operation) operation {
+	return func(cmd *cobra.Command, o operator.Operator, args []string) error {
+		if err := act(cmd, o, args); err != nil {
+			return err
+		}
+		return carriedOutBut("the readers of addresses may be the old ones", f.followPayers(cmd, o))
+	}
+}
+
+func (f *operating) followPayers(cmd *cobra.Command, o operator.Operator) error {
+	outdated, others, err := o.OutdatedReaders(cmd.Context())
+	if !outdated {
+		return err
+	}
+	spare, _ := signing.ReadKey(f.network.beside().SpareKey())
+	isSpare := func(key []byte) bool { return bytes.Equal(key, spare.Public) }
+	if spare.Private == nil || o.Key().Private == nil || !slices.ContainsFunc(others, isSpare) {
+		cmd.PrintErrln("Now run `assay payouts rekey`, so that just the keys that may debit can read hosts' addresses.")
+		return nil
+	}
+	ring, err := operator.OpenRing(cmd.Context(), o.Client, spare.Private)
+	if err != nil {
+		return err
+	}
+	key, err := o.NextAddressKey(cmd.Context(), ring, spare.Public)
+	if err != nil {
+		return err
+	}
+	return setAddressKey(cmd, o, key)
+}
+
+func setAddressKey(cmd *cobra.Command, o operator.Operator, key *pb.AddressKey) error {
+	if err := o.SetAddressKey(cmd.Context(), key); err != nil {
+		return err
+	}
+	_, err := fmt.Fprint(cmd.OutOrStdout(), describeReaders(key))
+	return err
 }
 
 func (f *rekeying) sparePath() string { return cmp.Or(f.spare, f.network.beside().SpareKey()) }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -57,7 +58,7 @@ func (o Operator) LacksAddressKey(ctx context.Context) (bool, error) {
 	return protocol.RulesOf(now.GetEpoch()) >= protocol.Version7 && len(now.GetAddressKeys()) == 0, err
 }
 
-// NextAddressKey makes the key that follows a ring's. Its readers are a spare key and all that may debit, or the operator's if none may.
+// NextAddressKey makes the key that follows a ring's. Its readers are the payers and a spare key.
 func (o Operator) NextAddressKey(ctx context.Context, ring *address.Ring, spare []byte) (*pb.AddressKey, error) {
 	now, err := o.settings(ctx)
 	if err != nil {
@@ -66,6 +67,11 @@ func (o Operator) NextAddressKey(ctx context.Context, ring *address.Ring, spare 
 	if protocol.RulesOf(now.GetEpoch()) < protocol.Version7 {
 		return nil, client.ErrPublicAddresses
 	}
+	return ring.NextKey(append(o.payers(now), spare)...)
+}
+
+// payers returns the keys that may debit, or the operator's if none may.
+func (o Operator) payers(now *pb.GetSettingsResponse) [][]byte {
 	payers := [][]byte{now.GetPaymentsKey()}
 	for _, g := range now.GetGrants() {
 		if protocol.CheckGrant(g.GetKey(), g, time.Now().UnixMilli(), pb.Right_RIGHT_DEBIT) == nil {
@@ -77,7 +83,26 @@ func (o Operator) NextAddressKey(ctx context.Context, ring *address.Ring, spare 
 	if len(payers) == 0 && o.Key().Joint == nil {
 		payers = append(payers, o.Key().Public)
 	}
-	return ring.NextKey(append(payers, spare)...)
+	return payers
+}
+
+// OutdatedReaders reports whether the readers of the address key in force are others than the payers and one spare.
+// It also returns those that are no payers.
+func (o Operator) OutdatedReaders(ctx context.Context) (outdated bool, others [][]byte, _ error) {
+	now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{WithAddressKeys: true})
+	keys := now.GetAddressKeys()
+	if len(keys) == 0 {
+		return false, nil, err
+	}
+	lacking := o.payers(now)
+	for _, c := range keys[len(keys)-1].GetCopies() {
+		if at := slices.IndexFunc(lacking, func(key []byte) bool { return bytes.Equal(key, c.GetReader()) }); at >= 0 {
+			lacking = slices.Delete(lacking, at, at+1)
+		} else {
+			others = append(others, c.GetReader())
+		}
+	}
+	return len(lacking) > 0 || len(others) > 1, others, nil
 }
 
 // SetAddressKey has new addresses encrypted to a key from NextAddressKey.

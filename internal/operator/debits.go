@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/assay/internal/operator/weights"
@@ -10,18 +11,36 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// PastDebit returns the order that this key's debit under an ID would repeat or clash with, or else one by a key of the role "debit", or nil.
+// PastDebit returns the first order under an ID whose key may have had the right to debit, or nil.
 func (o Operator) PastDebit(ctx context.Context, id string) (*pb.PastOrder, error) {
-	isPayers := func(past *pb.PastOrder) bool { return past.GetRole() == protocol.RightName(pb.Right_RIGHT_DEBIT) }
 	for taken := 0; ; taken++ {
-		now, err := o.settingsWith(ctx, weights.SpareID(id, 0, taken))
-		if at := slices.IndexFunc(now.GetOtherOrders(), isPayers); at >= 0 && now.GetOrder() == nil {
-			return now.GetOtherOrders()[at], nil
+		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: weights.SpareID(id, 0, taken)})
+		if now.GetOrder().GetCouldNotDebit() {
+			continue
 		}
-		if err != nil || !now.GetOrder().GetCouldNotDebit() {
-			return now.GetOrder(), err
+		for _, past := range ordersIn(now) {
+			if mayDebit(past.GetRole(), now) {
+				return past, nil
+			}
 		}
+		return nil, err
 	}
+}
+
+// mayDebit reports whether a role's keys may have the right. One that no key has any more is judged by its name.
+func mayDebit(role string, now *pb.GetSettingsResponse) bool {
+	debit, isGranted := protocol.RightName(pb.Right_RIGHT_DEBIT), false
+	for _, g := range now.GetGrants() {
+		if protocol.RoleOf(protocol.Version7, g) != role {
+			continue
+		}
+		if slices.Contains(g.GetRights(), pb.Right_RIGHT_DEBIT) {
+			return true
+		}
+		isGranted = true
+	}
+	_, isRight := pb.Right_value["RIGHT_"+strings.ToUpper(role)]
+	return role == debit || !isGranted && !isRight
 }
 
 // RowsOfDebit returns the rows of an order of a settled epoch, short ones too, and when that epoch settled.

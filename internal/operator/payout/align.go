@@ -18,7 +18,7 @@ import (
 // ErrMismatch means that the record and the folder do not have the same debits. Nothing more is paid until they do.
 var ErrMismatch = errors.New("the folder and the record differ")
 
-const adviceOnLostDebit = `If this is the right network, it was founded from a backup that lacks the debit. Found it again from a later one, or
+const adviceOnLostDebit = `If this is the right network, it began from a backup or an old disk that lacks the debit. Found it again from a later one, or
 with --survivor. If there is neither, repeat the lost credits under their IDs, and credit the lost rewards with --earnings.
 Then run this once with --reconcile, which debits just what was debited before`
 
@@ -31,14 +31,24 @@ func (r *run) alignWithRecord(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	rolledBack, err := r.lacksNewestDebit(ctx, all)
+	if err != nil {
+		r.stop(err) // what this network has debited can still be sent
+	}
 	for _, h := range all {
 		r.last = max(r.last, h.Number)
-		if !h.Debited || h.Network == r.network {
+		if !h.Debited || h.Network == r.network && !rolledBack {
 			continue
+		}
+		if r.Stopped != nil {
+			return r.Stopped
 		}
 		if err := r.confirm(ctx, h); err != nil {
 			return err
 		}
+	}
+	if r.Stopped != nil {
+		return nil
 	}
 	next := r.last + 1
 	if r.Reconcile && len(all) > 0 && !all[len(all)-1].Debited {
@@ -46,13 +56,24 @@ func (r *run) alignWithRecord(ctx context.Context) error {
 	}
 	err = r.findLost(ctx, next)
 	if client.Retryable(err) {
-		r.stop(err) // what is debited can still be sent
+		r.stop(err)
 		return nil
 	}
 	return err
 }
 
-// confirm holds a payout that another network has debited to this one's record, with all its returns.
+// lacksNewestDebit reports whether this network has lost a debit that it confirmed, as a lone keeper that is put back from a snapshot does.
+func (r *run) lacksNewestDebit(ctx context.Context, all []heading) (bool, error) {
+	for _, h := range slices.Backward(all) {
+		if h.Network == r.network && h.Rows > 0 {
+			past, err := r.Payer.PastDebit(ctx, h.ID)
+			return err == nil && past == nil, err
+		}
+	}
+	return false, nil
+}
+
+// confirm holds a payout to a record that is not known to have it, with all its returns.
 func (r *run) confirm(ctx context.Context, h heading) error {
 	p, err := r.folder.load(h)
 	if err != nil {
@@ -61,22 +82,22 @@ func (r *run) confirm(ctx context.Context, h heading) error {
 	if err := r.debitAsBefore(ctx, p); err != nil {
 		return err
 	}
-	// A later payout may have paid what these credits return, so they are repeated before its debit is.
-	for _, m := range p.in(returned) {
-		m.State = bounced
+	// A later payout may have paid what these credits return. Without them, its debit would take that from the deposit.
+	returns := p.in(returned)
+	for i, err := range r.creditAll(ctx, p, returns) {
+		if client.Retryable(err) {
+			return err
+		}
+		if err != nil && !errors.Is(err, errKeepersAway) {
+			return fmt.Errorf("%w: the return of %s cannot be repeated: %w", ErrMismatch, describe(p, returns[i]), err)
+		}
 	}
 	p.Network = r.network
-	if err := r.folder.save(p); err != nil {
-		return err
-	}
-	before := r.Returned
-	err = r.giveBack(ctx, p)
-	r.Returned = before
-	return err
+	return r.folder.save(p)
 }
 
 func (r *run) debitAsBefore(ctx context.Context, p *payout) error {
-	if p.Rows == 0 {
+	if len(p.payments) == 0 {
 		return nil
 	}
 	paid := operator.Receipt{ID: p.ID, Rows: rowsOf(p.taken())}
@@ -107,6 +128,10 @@ func (r *run) findLost(ctx context.Context, number uint64) error {
 		if err != nil {
 			return fmt.Errorf("%w: the payout %q cannot be read until its epoch %d has settled: %w", ErrMismatch, numberedID(number), past.GetEpoch(), err)
 		}
+		// A look-up shows a debit that too few keepers or backups have yet. Only the answer to a repeat waits for them.
+		if err := r.debitAsBefore(ctx, p); err != nil {
+			return err
+		}
 		p.Debited, p.Network = true, r.network
 		if err := r.folder.save(p); err != nil {
 			return err
@@ -130,9 +155,9 @@ func (r *run) readBack(ctx context.Context, number uint64, past *pb.PastOrder) (
 		return &payout{heading: heading{ID: numberedID(number), Number: number}}, nil
 	}
 	p := newPayout(number, rows, nil, at)
-	p.LastSent = at
+	p.LastNews = at
 	known := debited
-	if !r.isWatched(p.heading) {
+	if !r.isRecent(p.heading) {
 		known = sent // the bank may have forgotten such old IDs, and would pay them again
 		r.Notes = append(r.Notes, fmt.Sprintf("The payout %q is older than --watch, and is taken to be sent.", p.ID))
 	}

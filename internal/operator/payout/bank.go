@@ -41,6 +41,8 @@ type word struct {
 	amount uint64
 	// sendings is how many lines say that it was sent.
 	sendings int
+	// cameBack is set if any line says that it was returned.
+	cameBack bool
 }
 
 var reportedStates = map[string]state{"pending": pending, "sent": sent, "returned": bounced}
@@ -88,7 +90,7 @@ func parseReport(text io.Reader) (map[string]word, error) {
 		if state == "" || err != nil {
 			return nil, fmt.Errorf("%.200q lacks a state of pending, sent or returned, or a whole amount", strings.Join(cells, ","))
 		}
-		w := word{state, amount, words[id].sendings}
+		w := word{state, amount, words[id].sendings, words[id].cameBack || state == bounced}
 		if state == sent {
 			w.sendings++
 		}

@@ -15,7 +15,8 @@ import (
 
 // deliver has the bank send what it lacks of a payout, and holds its reports against the debit. It fails only if the folder does.
 func (r *run) deliver(ctx context.Context, p *payout) error {
-	asked := p.taken()
+	asked, began := p.taken(), time.Now()
+	isLastLook := r.isWatched(p.heading) && !r.isRecent(p.heading)
 	if !r.isWatched(p.heading) {
 		asked = p.those((*payment).isOpen)
 	}
@@ -44,7 +45,9 @@ func (r *run) deliver(ctx context.Context, p *payout) error {
 			r.unfinished("%s is debited, and the bank has not taken it", describe(p, m))
 		}
 	}
-	if slices.Equal(before, snapshot(p)) {
+	if isLastLook && err == nil {
+		p.LastLook = began
+	} else if slices.Equal(before, snapshot(p)) {
 		return nil
 	}
 	return r.folder.save(p)
@@ -67,14 +70,15 @@ func (r *run) hear(ctx context.Context, p *payout, payments []*payment) (unknown
 	if err != nil {
 		return nil, err
 	}
+	mustKnow := r.isRecent(p.heading)
 	for _, m := range payments {
 		w, isKnown := words[m.ID]
 		switch {
 		case isKnown:
 			r.believe(p, m, w)
-		case m.State == sent:
+		case m.State == sent && mustKnow:
 			r.missSent(ctx, p, m)
-		case m.Doubt != "" || m.State == bounced || m.State == returned:
+		case m.Doubt != "" || m.State == sent || m.State == bounced || m.State == returned:
 		default:
 			m.State = debited
 			unknown = append(unknown, m)
@@ -134,9 +138,8 @@ func (r *run) believe(p *payout, m *payment, w word) {
 	if m.Doubt != "" || m.State == w.state || m.State == returned {
 		return
 	}
-	m.State = w.state
+	m.State, p.LastNews = w.state, time.Now()
 	if m.State == sent {
-		p.LastSent = time.Now()
 		r.Sent.add(m)
 	}
 }
@@ -147,7 +150,7 @@ func doubt(m *payment, w word) string {
 		return fmt.Sprintf("reports %d for it", w.amount)
 	case w.sendings > 1:
 		return fmt.Sprintf("reports that it was sent %d times", w.sendings)
-	case (m.State == bounced || m.State == returned) && w.state != bounced:
+	case (m.State == bounced || m.State == returned || w.cameBack) && w.state != bounced:
 		return fmt.Sprintf("reports it as %s, though it was returned", w.state)
 	case m.State == sent && w.state == pending:
 		return "reports it as pending, though it was sent"

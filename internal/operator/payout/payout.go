@@ -84,8 +84,9 @@ type heading struct {
 	Network string `json:"network,omitempty"`
 	// GuessedID is set if only the name of a script's file says what the debit's ID was.
 	GuessedID bool `json:"guessed_id,omitempty"`
-	// LastSent is when the bank last had a payment newly sent.
-	LastSent time.Time `json:"last_sent,omitzero"`
+	// LastNews is when the bank last said something new of a payment, and LastLook when it was asked about all once the watch was over.
+	LastNews time.Time `json:"last_news,omitzero"`
+	LastLook time.Time `json:"last_look,omitzero"`
 	// Finished is set while no payment is open.
 	Finished bool `json:"finished"`
 }

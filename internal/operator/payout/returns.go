@@ -27,6 +27,20 @@ func (r *run) giveBack(ctx context.Context, p *payout) error {
 	if len(payments) == 0 {
 		return nil
 	}
+	errs := r.creditAll(ctx, p, payments)
+	for i, m := range payments {
+		if errs[i] != nil {
+			r.failed(errs[i], "%s has come back, and is not credited", describe(p, m))
+			continue
+		}
+		m.State, m.ReturnedTo = returned, cmp.Or(r.ReturnTo[m.ID], m.ReturnedTo)
+		r.Returned.add(m)
+	}
+	return r.folder.save(p)
+}
+
+// creditAll returns the outcome of each payment's credit.
+func (r *run) creditAll(ctx context.Context, p *payout, payments []*payment) []error {
 	errs := make([]error, len(payments))
 	var keepersAway atomic.Bool
 	keepersAway.Store(r.keepersAway)
@@ -45,15 +59,7 @@ func (r *run) giveBack(ctx context.Context, p *payout) error {
 		})
 	}
 	_ = credits.Wait() // errs has each outcome
-	for i, m := range payments {
-		if errs[i] != nil {
-			r.failed(errs[i], "%s has come back, and is not credited", describe(p, m))
-			continue
-		}
-		m.State, m.ReturnedTo = returned, cmp.Or(r.ReturnTo[m.ID], m.ReturnedTo)
-		r.Returned.add(m)
-	}
-	return r.folder.save(p)
+	return errs
 }
 
 func (r *run) credit(ctx context.Context, p *payout, m *payment) error {

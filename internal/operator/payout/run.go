@@ -138,7 +138,11 @@ func (r *run) failed(err error, format string, args ...any) {
 	r.unfinished(format+": %w", append(args, err)...)
 }
 
-func (r *run) isWatched(h heading) bool { return time.Since(h.LastSent) < r.Watch }
+// isRecent reports whether the bank must still know all of a payout's payments.
+func (r *run) isRecent(h heading) bool { return time.Since(h.LastNews) < r.Watch }
+
+// isWatched also holds for one last look afterwards, since a payment may have come back between two runs.
+func (r *run) isWatched(h heading) bool { return h.LastLook.Before(h.LastNews.Add(r.Watch)) }
 
 func (r *run) finishEarlier(ctx context.Context) error {
 	all, err := r.folder.headings()

@@ -116,7 +116,7 @@ func readProgress(p *payout, stem string) error {
 		return err
 	}
 	if file, err := os.Stat(stem + marksSuffix); err == nil {
-		p.LastSent = file.ModTime()
+		p.LastNews = file.ModTime()
 	}
 	marked := map[string]bool{}
 	for line := range strings.Lines(string(marks)) {
