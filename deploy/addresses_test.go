@@ -50,10 +50,12 @@ replace() { rm payments.key && assay keys payments "$(assay keys new payments.ke
 	// The key leaks, and is replaced with its own help. The leaked one reads no later address.
 	p.wantExit("cp payments.key leaked.key && replace", 0, "Now run `assay payouts rekey`")
 	p.wantExit("pay", 2, "assay payouts rekey")
+	p.wantExit("assay payouts rekey --with leaked.key", 2, "is not the spare key in force")
 	p.wantExit("assay payouts rekey --with leaked.key --spare $(assay keys new safe.key)", 0, "address key 3")
 	giveAddresses(p.Hosts[3])
 	p.wantExit("assay payouts due --payments-key leaked.key", 2, "cannot read hosts' addresses")
 	p.wantExit("assay payouts due --payments-key payments.key | grep -c ' host-.$'", 0, "4")
+	p.wantExit("assay payouts addresses --with safe.key", 0, ","+copied.GetAddress()+",host-0\n")
 	p.wantExit("pay", 0, "(payments: 4). Returned")
 
 	// The network is founded again, and the key is lost.

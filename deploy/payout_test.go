@@ -278,3 +278,14 @@ func TestALostDebitIsNotRepeatedBeforeTheLostReturnThatItPaid(t *testing.T) {
 	p.finish()
 	p.wantAllPaid(earned)
 }
+
+func TestAReturnToAnAccountThatHasClosedOutlastsARefounding(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	p.earn("earned", 1, func(int) uint64 { return 100 })
+	p.wantExit(`set -e; assay credit --id a --earnings --force --name heir "$(assay host init --dir heir)" 1; pay --min 2
+		sed -i s/sent/returned/ bank.log; pay --return-to "$(cut -d, -f1 bank.log)=heir"`, 0, "Sent 101")
+	p.settle()
+	p.refound()
+	p.wantExit("! assay account heir && pay", 0, "Debited 0")
+}

@@ -38,6 +38,7 @@ Readers are the Ed25519 keys that the market has already, mapped to X25519, so t
 - **The holder's key came from one keeper.** The address key had two keepers' word, but an owner's account did not. A liar could have named its own key as the owner's signer, and so got the holder's copy.
 - **Each encryption has a new tag,** so a repeated `host address` began the wait again. It now reads its own addresses first.
 - **A payer that was granted after the delay was set read nothing** until a second command. Older fault cases set a market up in that order, so a change of rights now rekeys by itself while the spare is at hand.
+- **`rekey` made a new spare when it found none,** and so dropped the one in the safe. A model that tested it found that, and that a payout by hand had only tags.
 - **A stored epoch has each changed account whole.** The 384 bytes do not compress, beside 1 KB a host, so an ending leaves out those that did not change.
 
 ## What stays

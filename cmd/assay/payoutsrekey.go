@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ type rekeying struct {
 func newRekeying(cmd *cobra.Command) *rekeying {
 	f := &rekeying{operating: operatorFlags(cmd)}
 	cmd.Flags().StringVar(&f.spare, "spare", "",
-		"the `file` or public half of the key that reads addresses if the payer's is lost (default: spare.key beside the network file, made if need be)")
+		"the `file` or public half of the key that reads addresses if the payer's is lost (default: spare.key beside the network file, which a first key makes)")
 	return f
 }
 
@@ -53,6 +54,9 @@ It needs the secret of one present reader: the spare key, the operator's, or tha
 		if isLocked := errors.Is(err, operator.ErrNotReader); isLocked && !*lost {
 			return fmt.Errorf("the keys at hand %w: give the spare key or the last payer's with --with; if all are lost, give --lost", err)
 		} else if !isLocked && err != nil {
+			return err
+		}
+		if err := f.checkSpare(cmd.Context(), o); err != nil && !*lost {
 			return err
 		}
 		key, err := f.nextKey(cmd, o, ring)
@@ -80,8 +84,7 @@ func (f *operating) followPayers(cmd *cobra.Command, o operator.Operator) error 
 		return err
 	}
 	spare, _ := signing.ReadKey(f.network.beside().SpareKey())
-	isSpare := func(key []byte) bool { return bytes.Equal(key, spare.Public) }
-	if spare.Private == nil || o.Key().Private == nil || !slices.ContainsFunc(others, isSpare) {
+	if spare.Private == nil || o.Key().Private == nil || !isAmong(spare, others) {
 		cmd.PrintErrln("Now run `assay payouts rekey`, so that just the keys that may debit can read hosts' addresses.")
 		return nil
 	}
@@ -122,6 +125,21 @@ func (f *rekeying) keysAtHand(o operator.Operator, paths []string) (found []ed25
 		found = append(found, key)
 	}
 	return found, nil
+}
+
+// checkSpare refuses to replace the spare key unasked, since the one in force may be kept offline.
+func (f *rekeying) checkSpare(ctx context.Context, o operator.Operator) error {
+	_, others, err := o.OutdatedReaders(ctx)
+	spare, _ := signing.ReadKey(f.sparePath())
+	if err != nil || f.spare != "" || len(others) == 0 || isAmong(spare, others) {
+		return err
+	}
+	return fmt.Errorf("%s is not the spare key in force: give --spare with that key's file or public half, or with a new key's. These readers may not debit: %x",
+		f.sparePath(), others)
+}
+
+func isAmong(key signing.Key, public [][]byte) bool {
+	return slices.ContainsFunc(public, func(other []byte) bool { return bytes.Equal(other, key.Public) })
 }
 
 // firstKey returns a network's first address key, or nil if it has one or takes none.

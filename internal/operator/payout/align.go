@@ -47,7 +47,7 @@ func (r *run) alignWithRecord(ctx context.Context) error {
 			return err
 		}
 	}
-	if r.Stopped != nil {
+	if r.keepersAway {
 		return nil
 	}
 	next := r.last + 1
@@ -84,7 +84,7 @@ func (r *run) confirm(ctx context.Context, h heading) error {
 	}
 	// A later payout may have paid what these credits return. Without them, its debit would take that from the deposit.
 	returns := p.in(returned)
-	for i, err := range r.creditAll(ctx, p, returns) {
+	for i, err := range r.creditAll(ctx, p, returns, r.creditIfLost) {
 		if client.Retryable(err) {
 			return err
 		}

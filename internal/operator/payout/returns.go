@@ -27,7 +27,7 @@ func (r *run) giveBack(ctx context.Context, p *payout) error {
 	if len(payments) == 0 {
 		return nil
 	}
-	errs := r.creditAll(ctx, p, payments)
+	errs := r.creditAll(ctx, p, payments, r.credit)
 	for i, m := range payments {
 		if errs[i] != nil {
 			r.failed(errs[i], "%s has come back, and is not credited", describe(p, m))
@@ -40,7 +40,7 @@ func (r *run) giveBack(ctx context.Context, p *payout) error {
 }
 
 // creditAll returns the outcome of each payment's credit.
-func (r *run) creditAll(ctx context.Context, p *payout, payments []*payment) []error {
+func (r *run) creditAll(ctx context.Context, p *payout, payments []*payment, credit func(context.Context, *payout, *payment) error) []error {
 	errs := make([]error, len(payments))
 	var keepersAway atomic.Bool
 	keepersAway.Store(r.keepersAway)
@@ -50,7 +50,7 @@ func (r *run) creditAll(ctx context.Context, p *payout, payments []*payment) []e
 		credits.Go(func() error {
 			errs[i] = errKeepersAway
 			if !keepersAway.Load() {
-				errs[i] = r.credit(ctx, p, m)
+				errs[i] = credit(ctx, p, m)
 			}
 			if client.Retryable(errs[i]) {
 				keepersAway.Store(true)
@@ -60,6 +60,19 @@ func (r *run) creditAll(ctx context.Context, p *payout, payments []*payment) []e
 	}
 	_ = credits.Wait() // errs has each outcome
 	return errs
+}
+
+// creditIfLost is credit for a payment that was returned before. A repeat could fail, as the account that got it may have closed.
+func (r *run) creditIfLost(ctx context.Context, p *payout, m *payment) error {
+	id, err := r.creditID(ctx, p, m)
+	if err != nil {
+		return err
+	}
+	now, err := r.Payer.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
+	if err != nil || now.GetOrder() != nil {
+		return err
+	}
+	return r.credit(ctx, p, m)
 }
 
 func (r *run) credit(ctx context.Context, p *payout, m *payment) error {
