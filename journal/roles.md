@@ -27,6 +27,7 @@ The operator's IDs close all roles. It is trusted, and an order that it gave by 
 
 - **An ID is no longer unique, and the auditor relied on that.** A thief in another role could copy a true deposit, add one row so that the content differs, and have the bank's row confirm both. The auditor now numbers later orders under an ID (`TestARowOfTheBankConfirmsNoSecondCreditUnderItsID`). Remembering which rows were used would have grown its file without bound.
 - **The same command does not always make the same content.** A key that may not name accounts drops a payout's rows of 0, and the operator's key keeps them. The conflict used to make the command try both forms. With no conflict between roles, it would have debited twice (`TestTheOperatorRepeatsAPayoutOfALostKey`).
+- **Content was still too narrow a test of a repeat.** A model that tested as a user had a service credit an account by key, and the operator repeat that by name. It counted twice, where rules 6 had refused it. Having commands try more forms would have missed mixed files and other clients. So an order with a role is also kept with a hash of its amounts alone, for 32 bytes. A thief gains nothing by that, as it must give the true amounts to block them. An edited file has other amounts, so the operator's key also needs `--force` beside another role's order.
 - **The spare IDs cannot be deleted.** A debit that went to `week-1 (debit 1)` under rules 6 must find itself there for good. Rules 7 only stop making new ones.
 
 A refounding now reads the orders of rules 5 from the backup, and marks those that a debit may go past (`TestAnIDTakenUnderRules5BlocksNoDebitAfterARefounding`). A checkpoint of version 5 has no field for the mark, so a network should activate later rules before it is refounded.
@@ -39,4 +40,4 @@ One test wanted a stranger's refusal to void the operator's earlier try under th
 
 - Keys of one role can take each other's IDs. That is what a role is for.
 - A thief who knows an order's exact content can give it first, with rows left out. The repeat then says which rows those were.
-- Other rows under another role's ID are a new order, also when that was a slip.
+- For a granted key, other amounts under another role's ID are a new order, also when that was a slip.

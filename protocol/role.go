@@ -2,8 +2,10 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -46,6 +48,22 @@ func CheckRole(name string) error {
 // Binds reports whether a past order keeps a role from giving other content under its ID.
 func Binds(past *pb.PastOrder, role string) bool {
 	return past.GetRole() == NoRole || past.GetRole() == role
+}
+
+// AmountsHash covers what an order moves and no more, so that no other way to write it can pass for a new order. It is nil if that is nothing.
+func AmountsHash(o *pb.Order) []byte {
+	rows := slices.DeleteFunc(slices.Clone(o.GetTransfers()), func(t *pb.Transfer) bool { return t.GetCredit()|t.GetDebit() == 0 })
+	if len(rows) == 0 {
+		return nil
+	}
+	slices.SortFunc(rows, func(a, b *pb.Transfer) int {
+		return cmp.Or(bytes.Compare(a.GetHost(), b.GetHost()), cmp.Compare(a.GetCredit(), b.GetCredit()), cmp.Compare(a.GetDebit(), b.GetDebit()))
+	})
+	f := canon.New("amounts").Uint(uint64(len(rows)))
+	for _, t := range rows {
+		f = f.Bytes(t.GetHost()).Uint(t.GetCredit()).Uint(t.GetDebit())
+	}
+	return f.Sum()
 }
 
 // OrderKey tells an order from all others that are carried out. Its ID alone does not, since several roles can use one.

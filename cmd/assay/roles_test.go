@@ -1,10 +1,12 @@
 package main
 
 import (
+	"encoding/hex"
 	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -48,4 +50,19 @@ func TestTheOperatorRepeatsAPayoutOfALostKey(t *testing.T) {
 	expectOn(t, c, debitCommand(), 0, "1 debited now", append(payout, "--operator-key", payer)...)
 	expectOn(t, c, keysCommand(), 0, "", "revoke", key)
 	expectOn(t, c, debitCommand(), 0, "0 debited now", payout...)
+}
+
+func TestTheOperatorIsWarnedOfAnotherRolesOrderAndNeverRepeatsItsAmounts(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	shop, key := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), 0, "", "grant", key, "--may", "deposit", "--limit", "90")
+	account, err := owner.Account(t.Context(), c.Client, "host-0")
+	noError(t, err)
+	expectOn(t, c, creditCommand(), 0, "1 credited now", "--id", "invoice", hex.EncodeToString(account.GetKey()), "5", "--operator-key", shop)
+	expectOn(t, c, creditCommand(), exitBadInput, "WERE carried out", "--id", "invoice", "host-0", "5", "--force")
+	longer := []string{"--id", "invoice", "--csv", fileHolding(t, "name,amount\nhost-0,5\nhost-1,7\n")}
+	expectOn(t, c, creditCommand(), exitBadInput, "the role deposit", longer...)
+	expectOn(t, c, creditCommand(), 0, "2 credited now", append(longer, "--force")...)
 }

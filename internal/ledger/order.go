@@ -50,6 +50,9 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 		}, refusal
 	}
 	done := &pb.PastOrder{Id: o.GetId(), ContentHash: protocol.OrderContentHash(o), Epoch: s.number(), Short: short, Role: role}
+	if role != protocol.NoRole {
+		done.AmountsHash = protocol.AmountsHash(o)
+	}
 	done.CouldNotDebit = s.rules() == protocol.Version6 && !may(grant, pb.Right_RIGHT_DEBIT)
 	return func(l *Ledger) {
 		useQuota(l)

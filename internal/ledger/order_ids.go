@@ -1,14 +1,16 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// The same content under an ID is carried out once, whoever signs it. Other content is refused only to the role that
+// The same amounts under an ID are carried out once, whoever signs them. Other content is refused only to the role that
 // has used the ID, so no key can keep out another role's order.
 
 // keptOrder is a past order, and the one that had its ID before it, if any.
@@ -77,7 +79,12 @@ func (s *state) checkID(o *pb.Order, role string) (settled bool, _ error) {
 	if past := s.repeatedBy(o); past != nil {
 		return true, checkRepeat(o, past)
 	}
+	amounts := sync.OnceValue(func() []byte { return protocol.AmountsHash(o) })
 	for _, past := range s.lastOrderUnder(o.GetId()).withEarlier() {
+		if len(past.GetAmountsHash()) > 0 && bytes.Equal(past.GetAmountsHash(), amounts()) {
+			return true, pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d. "+
+				"These amounts WERE carried out by it, so do not give them again", o.GetId(), past.GetEpoch())
+		}
 		if protocol.Binds(past, role) {
 			return true, pb.Refuse(pb.Reason_REASON_CONFLICT, "a different order was carried out under the ID %q in epoch %d", o.GetId(), past.GetEpoch())
 		}

@@ -1,8 +1,10 @@
 package ledger_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -118,4 +120,31 @@ func TestEachContentCountsOnceAndEachRoleUsesAnIDOnce(t *testing.T) {
 			n.Settle()
 		}
 	}
+}
+
+func TestAnotherRoleCannotMoveTheSameAmountsAgainByWritingThemOtherwise(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score}})
+	row := func(host int, credit uint64) *pb.Transfer {
+		return &pb.Transfer{Host: n.Hosts[host].Public(), Credit: credit}
+	}
+	invoice := func(by protocol.Signer, rewrite func(*pb.Order)) *pb.Command {
+		o := datedNow(n, &pb.Order{Transfers: []*pb.Transfer{row(0, 5), row(1, 7)}})
+		o.Id = "invoice"
+		rewrite(o)
+		return orderCommand(by.Order(o))
+	}
+	wantCarriedOut(t, n, invoice(keyInRole(t, n, "clerk", ""), func(*pb.Order) {}), true)
+	n.Settle()
+	for how, rewrite := range map[string]func(*pb.Order){
+		"with a name":      func(o *pb.Order) { o.Transfers[0].Name = "host-0" },
+		"in another order": func(o *pb.Order) { slices.Reverse(o.Transfers) },
+		"with a row of 0": func(o *pb.Order) {
+			o.Transfers = append(o.Transfers, &pb.Transfer{Host: n.NewHost("new").Public(), Name: "new"})
+		},
+		"as earnings": func(o *pb.Order) { o.Earnings = true },
+		"in a list":   func(o *pb.Order) { o.ListHash = make([]byte, sha256.Size) },
+	} {
+		t.Run(how, func(t *testing.T) { wantRefusal(t, n.Post(invoice(n.Operator, rewrite)), conflict) })
+	}
+	wantCarriedOut(t, n, invoice(n.Operator, func(o *pb.Order) { o.Transfers[1].Credit++ }), true)
 }

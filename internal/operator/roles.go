@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -57,6 +58,17 @@ func chooseRepeated(now *pb.GetSettingsResponse, repeats func(*pb.PastOrder) err
 // differs reports whether an error says that some rows are not those of a past order.
 func differs(err error) bool {
 	return pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT || pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
+}
+
+// refuseSharedID doubts a new order by the operator's key beside another role's, since that key often steps in for a service.
+// Payouts and granted keys run unattended, so a thief could stop them this way.
+func (o Operator) refuseSharedID(now *pb.GetSettingsResponse) error {
+	if !o.Cautious || o.Paying || o.grant(now) != nil || len(now.GetOtherOrders()) == 0 {
+		return nil
+	}
+	past := now.GetOtherOrders()[0]
+	return fmt.Errorf("a key of the role %s gave an order under the ID %q in epoch %d, and these rows may repeat some of it. See `assay orders`; %w",
+		past.GetRole(), past.GetId(), past.GetEpoch(), ErrNeedsForce)
 }
 
 // isOvertaken reports whether an order has been carried out under a part's ID since that was looked up.

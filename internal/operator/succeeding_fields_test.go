@@ -34,11 +34,11 @@ func fullBooks() *pb.Checkpoint {
 		seed := sha256.Sum256([]byte(name))
 		return keys.Public(ed25519.NewKeyFromSeed(seed[:]))
 	}
-	origin := &pb.TableOrigin{Params: protocol.DefaultParams(), CarriedEpochs: 1, PeakPace: 2}
+	origin := &pb.TableOrigin{Params: protocol.DefaultParams(), CarriedEpochs: 1, PeakPace: 2, PeakWeight: 3}
 	return &pb.Checkpoint{
 		Version: protocol.Version, Epoch: 9, Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("main"), PayoutDelayMs: 3,
 		Classes:      []*pb.Class{{Name: "gpu", Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("gpu")}},
-		Orders:       []*pb.PastOrder{{Id: "a", ContentHash: key("a"), Epoch: 4, Short: []uint32{1}, CouldNotDebit: true, Role: "debit"}},
+		Orders:       []*pb.PastOrder{{Id: "a", ContentHash: key("a"), Epoch: 4, Short: []uint32{1}, CouldNotDebit: true, Role: "debit", AmountsHash: key("b")}},
 		AddressKeys:  []*pb.AddressKey{ledgertest.AddressKey(1)},
 		FormerGrants: []*pb.Grant{{Key: key("revoked"), Spent: []*pb.Spending{{Hour: 1, Amount: 2, LastAt: 3}}}},
 		Accounts: slices.SortedFunc(slices.Values([]*pb.Account{{

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,6 +99,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 		if err == nil {
 			err = o.refuseSlips(ctx, order, p.now.GetEpoch())
 		}
+		err = cmp.Or(err, o.refuseSharedID(p.now))
 		if isOwnRefusal(err) {
 			// An earlier run may have had no such cause. Only its first part that is not carried out can be on its way.
 			if cameFirst, unknown := o.voidTries(ctx, parts[countDone(parts)]); unknown != nil {

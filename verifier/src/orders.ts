@@ -9,7 +9,7 @@ import type { Books } from "./books.js";
 import { MAIN, classesAfter, fit } from "./classes.js";
 import { cutOff, isLive, keySubject, openedSubject, quotaSubject } from "./cutoffs.js";
 import { demand, within } from "./errors.js";
-import { hex, least, same, sum } from "./frame.js";
+import { EMPTY, hex, least, same, sum } from "./frame.js";
 import { checkGrants, keysAfter, noteFormerGrants, spentAfter } from "./grants.js";
 import * as hashes from "./hashes.js";
 import { signedByAny } from "./joint.js";
@@ -28,7 +28,7 @@ import { changePayee, clearOf, dueTo, holdCredit, needsMark, payeeOf, takeBack }
 import { isModuleOf } from "./puzzle.js";
 import { endBar, sharedSubject, useQuota } from "./quota.js";
 import { appoint, checkStep, hasOnly, mayAppoint, takeOver } from "./recovery.js";
-import { idSubject, isSettledByID, keepOrder, roleOf } from "./roles.js";
+import { amountsHash, idSubject, isSettledByID, keepOrder, roleOf } from "./roles.js";
 import { enterRoster, fitsRoster, isProposal } from "./rosters.js";
 import { subjectsOf } from "./subjects.js";
 
@@ -171,6 +171,7 @@ function enter(books: Books, order: pb.Order, role: string, mayName: boolean, gr
     short,
     couldNotDebit,
     role,
+    amountsHash: role ? amountsHash(order) : EMPTY,
     contentHash: hashes.orderContent(order),
     epoch: books.epoch,
   };

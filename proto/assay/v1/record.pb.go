@@ -2012,7 +2012,9 @@ type PastOrder struct {
 	// The key that gave it could not debit, so it is no earlier try of any debit. Rules 7 have `role` instead.
 	CouldNotDebit bool `protobuf:"varint,60001,opt,name=could_not_debit,json=couldNotDebit,proto3" json:"could_not_debit,omitempty"`
 	// The role of the key that gave it. Empty for the operator's key, and before rules 7.
-	Role          string `protobuf:"bytes,70001,opt,name=role,proto3" json:"role,omitempty"`
+	Role string `protobuf:"bytes,70001,opt,name=role,proto3" json:"role,omitempty"`
+	// A hash of what it moves, however that was written. Empty if it moves nothing, or has no role.
+	AmountsHash   []byte `protobuf:"bytes,70002,opt,name=amounts_hash,json=amountsHash,proto3" json:"amounts_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2087,6 +2089,13 @@ func (x *PastOrder) GetRole() string {
 		return x.Role
 	}
 	return ""
+}
+
+func (x *PastOrder) GetAmountsHash() []byte {
+	if x != nil {
+		return x.AmountsHash
+	}
+	return nil
 }
 
 // A place in the log. Orders on its subject are void if they were signed before it.
@@ -8639,14 +8648,15 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rrewarded_high\x18\xac\x01 \x01(\x04R\frewardedHigh\x12\x1c\n" +
 	"\tfees_high\x18\xad\x01 \x01(\x04R\bfeesHigh\x12\x1e\n" +
 	"\n" +
-	"burnt_high\x18\xae\x01 \x01(\x04R\tburntHigh\"\xaa\x01\n" +
+	"burnt_high\x18\xae\x01 \x01(\x04R\tburntHigh\"\xcf\x01\n" +
 	"\tPastOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\fR\vcontentHash\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05short\x18< \x03(\rR\x05short\x12(\n" +
 	"\x0fcould_not_debit\x18\xe1\xd4\x03 \x01(\bR\rcouldNotDebit\x12\x14\n" +
-	"\x04role\x18\xf1\xa2\x04 \x01(\tR\x04role\"N\n" +
+	"\x04role\x18\xf1\xa2\x04 \x01(\tR\x04role\x12#\n" +
+	"\famounts_hash\x18\xf2\xa2\x04 \x01(\fR\vamountsHash\"N\n" +
 	"\x06Cutoff\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -28,6 +28,7 @@ const hostOf = (post: pb.Claim | pb.Opening | pb.Ballot | pb.Goodbye) => ("host"
 const machinesOf = (books: Books) => [...books.accounts.values()].filter(({ owner }) => owner.length > 0);
 
 export class Keyring {
+  private lastShared?: pb.Order;
   readonly reached = new Set<string>();
   private readonly secrets = new Map<string, Signer>();
   readonly owners: Signer[];
@@ -153,6 +154,12 @@ export class Keyring {
     // Keys of several roles then meet under one ID, some with the same content.
     const shared = this.scene.version >= 7 && order.transfers.length > 0 && this.scene.dice.oneIn(2);
     const id = shared ? `shared-${index / 16n}` : `${name}-${index}`;
+    const earlier = this.lastShared?.id === id && this.scene.dice.oneIn(2) ? this.lastShared : undefined;
+    // These are the same amounts as other content.
+    const isCredit = earlier?.transfers.every(({ debit }) => debit === 0n) && !earlier.deposit;
+    if (earlier) order = { ...earlier, transfers: earlier.transfers.toReversed() };
+    if (isCredit) order.earnings = !order.earnings;
+    if (shared) this.lastShared = { ...order, id };
     return this.order({ ...order, id, epoch, seenIndex: seenIndex(this.scene) }, by);
   }
 
