@@ -14,6 +14,7 @@ import { EMPTY, H, at, hex, same } from "../src/frame.js";
 import * as hashes from "../src/hashes.js";
 import { jointKey, memberHash } from "../src/joint.js";
 import { SAMPLES, jobOf, picksOf, shortOutput, shortRunner, unitOutput } from "../src/puzzle.js";
+import { amountsHash } from "../src/roles.js";
 import { NO_BRIEF, briefOf, checkOf, firstWrong, hashBrief } from "../src/rules2/briefs.js";
 import { ALL_SAMPLES } from "../src/samples.js";
 import { provesWideRoot } from "../src/wide.js";
@@ -55,6 +56,7 @@ test("every hash and the brief of rules 2 match their vectors", () => {
     receipt: of(pb.ReceiptSchema, hashes.receiptHash),
     params: of(pb.ParamsSchema, (_, m) => hashes.paramsHash(m)),
     roster: of(pb.RosterSchema, (_, m) => hashes.rosterHash(m)),
+    amounts: of(pb.OrderSchema, (_, m) => amountsHash(m)),
     order: of(pb.OrderSchema, hashes.orderHash),
     checkpoint: of(pb.CheckpointSchema, (_, m) => hashes.checkpointHash(m)),
     claims: of(pb.ClaimSchema, (_, m) => hashes.claimsHash([m])),
