@@ -289,3 +289,17 @@ func TestAReturnToAnAccountThatHasClosedOutlastsARefounding(t *testing.T) {
 	p.refound()
 	p.wantExit("! assay account heir && pay", 0, "Debited 0")
 }
+
+func TestReconcilingSendsNothingToAnAddressThatTheRulesHaveNotChecked(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	// A thief of the payments key debits a deposit by a receipt that it has made up.
+	p.wantExit(fmt.Sprintf(`printf 'key,amount,signed_address\n%x,5000,thief\n' | tee x.paid >x.csv; echo "payouts run 1" >x.paid.id
+		assay debit --payments-key payments.key --id "payouts run 1" --csv x.csv --receipt x.paid`, p.Hosts[0].Public()), 0, "1 debited now")
+	p.settle()
+	p.wantExit("pay --reconcile", 4, "nothing of it is sent")
+	p.finish()
+	if sent := p.payments(); len(sent) > 0 {
+		t.Errorf("the bank has %+v", sent)
+	}
+}

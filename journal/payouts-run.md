@@ -41,6 +41,7 @@ A keeper cannot see a debit that is unsent, and "something is due" is true in ev
 
 | find | cause | fix |
 | --- | --- | --- |
+| A leaked payments key got cash: it gave the next payout's ID an `already_paid` debit with its own address, which `--reconcile` sent. | We took every address on the record for one that the rules had checked. | Such an order is named, and never sent. |
 | An old folder and a payments key of another role debited a row twice, and paid it once. | The look-up saw only its own role's orders. | It takes any whose key may have debited. |
 | `--reconcile` sent a debit that no backup had. | A look-up waits for no backup. | It repeats the order first. |
 | `--reconcile` with no grant for the bounce key paid a return twice. | It went on to the next lost debit, which took the deposit. | It stops at a return that fails. |

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -43,9 +44,12 @@ func mayDebit(role string, now *pb.GetSettingsResponse) bool {
 	return role == debit || !isGranted && !isRight
 }
 
-// RowsOfDebit returns the rows of an order of a settled epoch, short ones too, and when that epoch settled.
+// ErrNoPayout means that the rules did not hold an order's rows to what was due, and to the addresses in force.
+var ErrNoPayout = errors.New("is a plain debit, or one that was said to be paid already")
+
+// RowsOfPayout returns the rows of a payout of a settled epoch, short ones too, and when that epoch settled.
 // The order's hash vouches for the rows.
-func (o Operator) RowsOfDebit(ctx context.Context, past *pb.PastOrder) (rows []weights.Amount, at time.Time, _ error) {
+func (o Operator) RowsOfPayout(ctx context.Context, past *pb.PastOrder) (rows []weights.Amount, at time.Time, _ error) {
 	order, err := o.carriedOut(ctx, past)
 	if err != nil {
 		return nil, at, err
@@ -54,6 +58,9 @@ func (o Operator) RowsOfDebit(ctx context.Context, past *pb.PastOrder) (rows []w
 		return nil, at, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "a keeper's log of epoch %d lacks the order %q", past.GetEpoch(), past.GetId())
 	}
 	for _, t := range order.GetTransfers() {
+		if order.GetAlreadyPaid() || t.GetDebit() == 0 || t.GetAddress() == "" && !order.GetEarnings() {
+			return nil, at, ErrNoPayout
+		}
 		rows = append(rows, weights.Amount{Key: t.GetHost(), Amount: t.GetDebit(), Address: t.GetAddress(), Earnings: order.GetEarnings()})
 	}
 	then, err := o.Client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: past.GetEpoch()})

@@ -8,7 +8,6 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -146,13 +145,13 @@ func (r *run) readBack(ctx context.Context, number uint64, past *pb.PastOrder) (
 		r.unfinished("the payout %q was an earlier network's, so no run can check it: compare that network's statements with the bank's", numberedID(number))
 		return &payout{heading: heading{ID: numberedID(number), Number: number}}, nil
 	}
-	rows, at, err := r.Payer.RowsOfDebit(ctx, past)
+	rows, at, err := r.Payer.RowsOfPayout(ctx, past)
+	if errors.Is(err, operator.ErrNoPayout) {
+		r.unfinished("the order %q %w, so nothing of it is sent: if it is not yours, a key is stolen, and you must credit its rows back", past.GetId(), err)
+		return &payout{heading: heading{ID: numberedID(number), Number: number}}, nil
+	}
 	if err != nil {
 		return nil, err
-	}
-	if slices.ContainsFunc(rows, func(row weights.Amount) bool { return row.Amount == 0 || !row.Earnings && row.Address == "" }) {
-		r.Notes = append(r.Notes, fmt.Sprintf("The order %q is no payout, and is passed over.", past.GetId()))
-		return &payout{heading: heading{ID: numberedID(number), Number: number}}, nil
 	}
 	p := newPayout(number, rows, nil, at)
 	p.LastNews = at
