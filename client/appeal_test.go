@@ -54,7 +54,7 @@ func makeCall(ctx context.Context, c *Client, name string) error {
 
 func TestNoCallEndsOnOneKeepersRefusal(t *testing.T) {
 	testmode.Full(t)
-	notTheClients := []string{"Ask", "Follow", "Forward", "PassNotes", "Introduce", "Generate", "Install"}
+	notTheClients := []string{"Ask", "Follow", "Forward", "PassNotes", "StreamBulletins", "ReadClocks", "FollowSigner", "SignClock", "Introduce", "Generate", "Install"}
 	for name, taken := range words {
 		// TestOneFaultyKeeperCostsItsHostNoPay has the refusals that a host checks.
 		if taken == checkedLater || slices.Contains(notTheClients, name) {

@@ -52,6 +52,7 @@ type mock struct {
 	refusesAll atomic.Pointer[pb.Refusal]
 	*wire
 
+	news                                             *newsServer
 	notes                                            atomic.Int32
 	paused, cutOff, behind, holdsWatch, refusesWatch atomic.Bool
 	// delay is how long every call waits, that for the status too.
@@ -131,6 +132,7 @@ func (m *mock) serve(t testing.TB, certificate tls.Certificate) {
 	mux.Handle(assayv1connect.NewUplinkServiceHandler(m))
 	mux.Handle(assayv1connect.NewOperatorServiceHandler(m))
 	mux.Handle(assayv1connect.NewProofServiceHandler(m))
+	mux.Handle(assayv1connect.NewBulletinServiceHandler(m))
 	m.certificate = certificate
 	m.server = &http.Server{
 		TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}},

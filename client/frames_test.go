@@ -27,6 +27,8 @@ func (m *mock) speakFrames(t testing.TB) {
 	methods.Add(api.NodeServiceName, m)
 	methods.Add(api.RecordServiceName, m)
 	methods.Add(api.RelayServiceName, m)
+	methods.Add(api.BulletinServiceName, m)
+	frames.AddStream(methods, api.BulletinServiceStreamBulletinsProcedure, m.streamBulletins)
 	m.server.TLSConfig.NextProtos = framesOrHTTP
 	m.server.Protocols = new(http.Protocols)
 	m.server.Protocols.SetHTTP2(true)
@@ -63,16 +65,20 @@ func (m *mock) serveFrames(t testing.TB, conn *tls.Conn, methods frames.Methods)
 			go func() {
 				defer open.Add(-1)
 				m.stall(t)
-				_, _ = conn.Write(answerFrame(ctx, methods[h.Path], h, body))
+				_, _ = conn.Write(answerFrame(ctx, conn, methods[h.Path], h, body))
 			}()
 		}
 	}
 }
 
-func answerFrame(ctx context.Context, method frames.Method, h frames.Header, body *frames.Buffer) []byte {
+func answerFrame(ctx context.Context, conn *tls.Conn, method frames.Method, h frames.Header, body *frames.Buffer) []byte {
 	request, kind := method.NewRequest(), frames.Answer
 	_ = proto.Unmarshal(body.Bytes, request)
-	response, err := method.Call(ctx, request)
+	response, err := method.Call(ctx, request, func(part proto.Message) error {
+		frame, _ := frames.Encode(frames.Part, h.Call, "", part)
+		_, err := conn.Write(frame.Bytes)
+		return err
+	})
 	if err != nil {
 		kind, response = frames.Refusal, refusalOf(err)
 	}

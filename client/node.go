@@ -40,18 +40,29 @@ func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespon
 	})
 }
 
-// PostClaim makes or raises a claim.
+// PostClaim makes or raises a claim. If the answer has an acknowledgement, that has been checked, here as in PostOpening and PostBallot.
 func (c *Client) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
-	return callUnary(ctx, c, r, envelope.Caller.PostClaim)
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostClaimResponse, error) {
+		response, err := e.unary().PostClaim(ctx, r)
+		if err == nil {
+			response.Acknowledgement = c.cluster.proven(&pb.Command{Kind: &pb.Command_Claim{Claim: r.GetClaim()}}, nil, response.GetAcknowledgement())
+		}
+		return response, err
+	})
 }
 
 // PostOpening opens a sealed claim.
 func (c *Client) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostOpeningResponse, error) {
+		caller := e.unary()
 		if c.options.SealOpenings {
-			return envelope.Caller(askKeeper).PostOpening(ctx, r)
+			caller = askKeeper
 		}
-		return e.unary().PostOpening(ctx, r)
+		response, err := caller.PostOpening(ctx, r)
+		if err == nil {
+			response.Acknowledgement = c.cluster.proven(&pb.Command{Kind: &pb.Command_Opening{Opening: r.GetOpening()}}, nil, response.GetAcknowledgement())
+		}
+		return response, err
 	})
 }
 
@@ -111,6 +122,7 @@ func (c *Client) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.P
 		if err != nil {
 			return nil, err
 		}
+		response.Acknowledgement = c.cluster.proven(&pb.Command{Kind: &pb.Command_Ballot{Ballot: r.GetBallot()}}, response.GetReceipt(), response.GetAcknowledgement())
 		return response, c.checkReceipt(r.GetBallot(), response.GetReceipt())
 	})
 }

@@ -79,6 +79,10 @@ var words = map[string]word{
 	"Follow":          proven,
 	"Forward":         proven,
 	"PassNotes":       proven,
+	"StreamBulletins": proven,
+	"ReadClocks":      proven,
+	"FollowSigner":    proven,
+	"SignClock":       proven,
 
 	"GetStatus":      itsOwn,
 	"GetCertificate": itsOwn,

@@ -13,10 +13,13 @@ import (
 // workTestParts bounds how long a claim waits for the test of its terms, as a part of the time to the seal.
 const workTestParts = 8
 
-// acknowledge makes a post, and has the keeper's word for it tested. A second keeper's standing must show it.
-func acknowledge[R any](ctx context.Context, x *crossChecked, what string, post func(context.Context, Keeper) (R, error), shows func(*pb.WatchResponse) bool) (R, error) {
+// provable is an answer that may carry two keepers' word. The client has then checked that.
+type provable interface{ GetAcknowledgement() *pb.Acknowledgement }
+
+// acknowledge makes a post. If only one keeper gives its word for it, a second keeper's standing must show it.
+func acknowledge[R provable](ctx context.Context, x *crossChecked, what string, post func(context.Context, Keeper) (R, error), shows func(*pb.WatchResponse) bool) (R, error) {
 	answer, by, err := askTwiceIfRefused(ctx, x, nil, post)
-	if err != nil {
+	if err != nil || answer.GetAcknowledgement() != nil {
 		return answer, err
 	}
 	x.mu.Lock()
@@ -79,15 +82,15 @@ func (x *crossChecked) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest
 	return answer, err
 }
 
-// PostBallot tests a receipt by a repeat, which gets the first receipt, or else casts the votes.
+// PostBallot tests an unproven receipt by a repeat, which gets the first receipt, or else casts the votes.
 func (x *crossChecked) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
 	answer, by, err := askTwiceIfRefused(ctx, x, nil, func(ctx context.Context, k Keeper) (*pb.PostBallotResponse, error) { return k.PostBallot(ctx, r) })
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	said := answer.GetReceipt()
 	x.otherBriefs = x.otherBriefs || restsOnFalseBriefs(said, err)
-	if err != nil {
-		return nil, err
+	if err != nil || answer.GetAcknowledgement() != nil {
+		return answer, err
 	}
 	x.note(statement{about: "a ballot", by: by, test: func(ctx context.Context, other *second) (finding, error) {
 		if other.seen.GetEpoch().GetNumber() > r.GetBallot().GetEpoch() {

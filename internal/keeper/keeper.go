@@ -33,6 +33,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/posts"
 	"kestrelgrid.example/assay/internal/keeper/prover"
 	"kestrelgrid.example/assay/internal/keeper/shelving"
+	"kestrelgrid.example/assay/internal/keeper/signer"
 	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/keeper/uplink"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -50,6 +51,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/halt"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/bulletins"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/runner"
@@ -145,6 +147,9 @@ type Keeper struct {
 	uplink  *uplink.Service
 	server  *serve.Server
 
+	bulletins *signer.Signer
+	signers   *bulletins.Signers
+
 	toPropose, toLogNotes, toArchive wake.Nudge
 	// skipWarnings keeps a faulty keeper from filling the others' logs.
 	skipWarnings rate.Sometimes
@@ -234,10 +239,11 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		return err
 	}
 	k.shares = &members.Shares{Keys: k.config.Keys, Identity: k.identity, Damaged: k.metrics.DamagedShares.Inc}
+	k.openBulletins()
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
 		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: k.workersUnder, FirstNonce: mathrand.Uint64(),
-		Signer: k.signer, Skipped: k.reportSkipped, Runner: &k.runner, NotesWait: k.toLogNotes.Send,
+		Signer: k.signer, Skipped: k.reportSkipped, Runner: &k.runner, NotesWait: k.toLogNotes.Send, Applied: k.bulletins.Applied,
 		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) && k.mender.DoneWithOpenings() },
 	})
 	if err != nil {
@@ -301,7 +307,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.closeEarlierRules, k.watchModule, k.archiveSettled, k.keepLineage, k.proofs.Run, k.gatherProofs, k.prover.Run,
 		k.statements.Run, k.intake.Run, k.uplink.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
-		k.feeder.Run, k.keepBucket, k.evidence.Run, k.logNotes, k.tryEngines,
+		k.feeder.Run, k.keepBucket, k.evidence.Run, k.logNotes, k.bulletins.Run, k.signers.Run, k.tryEngines,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

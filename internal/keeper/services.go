@@ -62,7 +62,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	k.intake = posts.New(posts.Config{
 		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Memory: k.memory(),
 		Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now, Submitted: k.toPropose.Send,
-		Backups: k.feeder, BucketReaders: reader.BucketReaders,
+		Backups: k.feeder, BucketReaders: reader.BucketReaders, Prove: k.bulletins.Prove,
 	})
 	poller := &polls.Service{Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now}
 	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Health: k.health, Core: k.core}
@@ -97,6 +97,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		Metrics: k.metrics.Prefixed, Gatherer: k.metrics.Registry, Logger: k.log,
 	})
 	k.uplink.Register(k.server)
+	k.serveBulletins(peerMux)
 	return nil
 }
 

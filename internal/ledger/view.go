@@ -49,6 +49,18 @@ func (v *View) Accounts(hosts []string) []*pb.Account {
 // CheckpointHash returns the hash of the checkpoint that the open epoch started from, which its challenge signs.
 func (v *View) CheckpointHash() []byte { return v.beforeHash }
 
+// News returns what keepers sign of the open epoch. Every keeper has the same after the same entry.
+func (v *View) News() *pb.News {
+	news := &pb.News{Epoch: v.summary, Hosts: uint32(v.table.Len())}
+	if len(v.summary.GetChallenge()) > 0 && v.summary.GetSeal() == nil {
+		news.CheckpointHash = v.beforeHash
+	}
+	for _, class := range protocol.Classes(v.summary) {
+		news.NextPuzzles = append(news.NextPuzzles, v.NextParamsOf(class).GetPuzzle())
+	}
+	return news
+}
+
 // Known reports whether a key has had a claim accepted lately.
 func (v *View) Known(key []byte) bool {
 	if checkKey(key) != nil {

@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -69,6 +70,7 @@ type Relay struct {
 	serving  chan struct{}
 	toReport wake.Nudge
 
+	signers *bulletins.Signers
 	bursts  headroom.Bursts
 	metrics *metrics
 	server  *serve.Server
@@ -106,6 +108,7 @@ func Open(config Config) (*Relay, error) {
 	})
 	r.server.Handle(api.NewRelayServiceHandler(r, r.server.Options(serve.RelayLimits())))
 	r.server.HandleFramed(api.RelayServiceName, r)
+	r.serveBulletins()
 	r.bursts.Bytes = func() int { return min(r.server.KnownKeys()*burstPerHost, burstGarbage) }
 	return r, nil
 }
@@ -126,6 +129,7 @@ func (r *Relay) Run(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	r.connectTo(ctx, r.config.Network.GetKeepers())
 	r.running.Go(func() { r.follow(ctx) })
+	r.running.Go(func() { _ = r.signers.Run(ctx) }) // it never fails
 	if r.config.OnRoster != nil {
 		go r.reportRosters(ctx) // Run does not wait for it, since its disk may hang
 	}

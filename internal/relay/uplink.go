@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -51,6 +52,7 @@ type uplink struct {
 	// Openings and orders have a connection of their own, and so have pages, so that nothing small waits behind them.
 	quick, bulk, pages api.UplinkServiceClient
 	record             api.RecordServiceClient
+	signer             api.SignerServiceClient
 	// batchers take the questions that name this keeper.
 	batchers *batchers
 	close    context.CancelFunc
@@ -118,6 +120,7 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 		return api.NewUplinkServiceClient(countingClient{c, &u.heard}, url, plain)
 	}
 	u.record, u.quick, u.bulk, u.pages = api.NewRecordServiceClient(quick, url, plain), over(quick), over(bulk), over(pages)
+	u.signer = api.NewSignerServiceClient(quick, url, envelope.ClientOptions(bulletins.MaxFeedBytes))
 	u.note(unreachable)
 	u.batchers = r.newBatchers(func() *uplink { return u })
 	ctx, u.close = context.WithCancel(ctx)

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -162,7 +161,7 @@ func (f *framedConnection) readCall(h frames.Header) error {
 			if malformed != nil {
 				return pb.Refuse(pb.Reason_REASON_MALFORMED, "the request cannot be decoded: %v", malformed)
 			}
-			response, err = method.Call(ctx, request)
+			response, err = method.Call(ctx, request, func(part proto.Message) error { return f.sendPart(c, h.Call, part) })
 			if err != nil {
 				return err
 			}
@@ -177,7 +176,7 @@ func (f *framedConnection) readCall(h frames.Header) error {
 		respond(ctx)
 		return nil
 	}
-	limited, cancel := context.WithTimeout(ctx, cmp.Or(c.limits.Timeout, answerTimeout))
+	limited, cancel := c.limits.bound(ctx)
 	f.track(h.Call, cancel)
 	go func() {
 		stack.Grow()
@@ -221,6 +220,18 @@ func (f *framedConnection) answer(c *call, number uint32, response proto.Message
 	}
 	f.client.Charge(time.Duration(len(frame.Bytes)) * byteWork)
 	f.write(frame, c.hold)
+}
+
+// sendPart sends one message of a stream. If that fails the connection is closed, which ends the stream's context.
+func (f *framedConnection) sendPart(c *call, number uint32, part proto.Message) error {
+	frame, err := frames.Encode(frames.Part, number, "", part)
+	if err != nil {
+		return err
+	}
+	f.client.Charge(messageWork + time.Duration(len(frame.Bytes))*byteWork)
+	f.write(frame, c.hold)
+	c.hold.Resume()
+	return nil
 }
 
 // write sends a frame, and notes when the client stalls. It hangs up if it fails.

@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"cmp"
+	"context"
 	"strings"
 	"time"
 
@@ -121,6 +123,14 @@ func (s *Server) limitsOf(path string) *Limits {
 		return reflections
 	}
 	return lookups
+}
+
+// bound returns the context of a call.
+func (l *Limits) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	if l.Stream && l.Timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, cmp.Or(l.Timeout, answerTimeout))
 }
 
 func (l *Limits) tooLarge() error {

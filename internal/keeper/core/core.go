@@ -56,6 +56,8 @@ type Config struct {
 	NewestRules uint32
 	// NotesWait is called, and must not block, when LogNotes has work to do.
 	NotesWait func()
+	// Applied, if set, is told of each entry that the rules do not skip, before its commands are answered. It must not block.
+	Applied func(entry *pb.Entry, results []ledger.Result, after *ledger.View)
 	// Skipped is told of each entry that the rules skip.
 	Skipped func(*pb.Entry, ledger.Skip)
 }
@@ -198,6 +200,9 @@ func (c *Core) Apply(committed replica.Entry) error {
 			s.settled = append(slices.Clip(s.settled), applied.Settled)
 		}
 	})
+	if c.config.Applied != nil {
+		c.config.Applied(entry.Entry, applied.Results, c.ledger.View())
+	}
 	if batch := entry.GetBatch(); batch.GetKeeper() == c.config.ID {
 		c.ticker.unapplied.CompareAndSwap(batch.GetNonce(), 0)
 		c.outbox.land(batch.GetNonce(), applied.Results)

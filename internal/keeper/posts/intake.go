@@ -70,6 +70,8 @@ type Config struct {
 	Health *health.Monitor
 	// Now returns record time.
 	Now func() int64
+	// Prove is that of the keeper's signer of bulletins.
+	Prove func(ctx context.Context, posts []*pb.Command, results []ledger.Result) []*pb.Acknowledgement
 	// Submitted is called when the core has more to propose.
 	Submitted func()
 	Backups   Backups

@@ -15,14 +15,14 @@ import (
 )
 
 func (s *Intake) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) { // guard: post-claim
-	response := &pb.PostClaimResponse{ReceivedAt: s.Now()}
-	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Claim{Claim: r.GetClaim()}})
-	return response, result.Err
+	receivedAt := s.Now()
+	result, acknowledgement := s.postAndProve(ctx, &pb.Command{Kind: &pb.Command_Claim{Claim: r.GetClaim()}})
+	return &pb.PostClaimResponse{ReceivedAt: receivedAt, Acknowledgement: acknowledgement}, result.Err
 }
 
 func (s *Intake) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) { // guard: post-opening
-	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Opening{Opening: r.GetOpening()}})
-	return new(pb.PostOpeningResponse), result.Err
+	result, acknowledgement := s.postAndProve(ctx, &pb.Command{Kind: &pb.Command_Opening{Opening: r.GetOpening()}})
+	return &pb.PostOpeningResponse{Acknowledgement: acknowledgement}, result.Err
 }
 
 func (s *Intake) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error) {
@@ -31,11 +31,16 @@ func (s *Intake) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb
 }
 
 func (s *Intake) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) { // guard: post-ballot
-	result := s.postOne(ctx, &pb.Command{Kind: &pb.Command_Ballot{Ballot: r.GetBallot()}})
+	result, acknowledgement := s.postAndProve(ctx, &pb.Command{Kind: &pb.Command_Ballot{Ballot: r.GetBallot()}})
 	if result.Err != nil {
 		return nil, result.Err
 	}
-	return &pb.PostBallotResponse{Receipt: s.Signer.Receipt(s.ID, result.Receipt)}, nil
+	return &pb.PostBallotResponse{Receipt: s.Signer.Receipt(s.ID, result.Receipt), Acknowledgement: acknowledgement}, nil
+}
+
+func (s *Intake) postAndProve(ctx context.Context, command *pb.Command) (ledger.Result, *pb.Acknowledgement) {
+	result := s.postOne(ctx, command)
+	return result, s.Prove(ctx, []*pb.Command{command}, []ledger.Result{result})[0]
 }
 
 // post is one command on its way from a client to the log.

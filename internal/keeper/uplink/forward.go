@@ -58,7 +58,7 @@ func needsService(q *pb.Question) bool {
 // answerOutOfService answers look-ups as it would a client's own, each of which says for itself whether it needs a quorum.
 // They are public, so it does no harm if this keeper has missed the relay's removal.
 func (s *Service) answerOutOfService(ctx context.Context, r *pb.ForwardRequest, send func(*pb.ForwardResponse) error) error {
-	if err := s.checkListed(ctx, r.GetToken()); err != nil {
+	if err := s.CheckListed(ctx, r.GetToken()); err != nil {
 		return err
 	}
 	b := &batch{Service: s, questions: r.GetQuestions(), send: send}
@@ -240,26 +240,29 @@ func (b *batch) post(ctx context.Context, class admit.Class, posts []relayedPost
 	if err != nil {
 		return err
 	}
+	acknowledgements := b.Posts.Prove(ctx, commands, results)
 	var answers part
 	for i, result := range results {
 		var knownKey []byte
 		if result.Changes && class != admit.Newcomer {
 			knownKey = posts[i].signer[:]
 		}
-		answers.add(posts[i].question, b.responseTo(commands[i], result, receivedAt), result.Err, knownKey)
+		answers.add(posts[i].question, b.responseTo(commands[i], result, acknowledgements[i], receivedAt), result.Err, knownKey)
 	}
 	return b.finish(ctx, &answers)
 }
 
 // responseTo returns the response to a post, or nil if it is empty.
-func (b *batch) responseTo(command *pb.Command, result ledger.Result, receivedAt int64) proto.Message {
+func (b *batch) responseTo(command *pb.Command, result ledger.Result, acknowledgement *pb.Acknowledgement, receivedAt int64) proto.Message {
 	switch {
 	case result.Err != nil:
 		return nil
 	case command.GetClaim() != nil:
-		return &pb.PostClaimResponse{ReceivedAt: receivedAt}
+		return &pb.PostClaimResponse{ReceivedAt: receivedAt, Acknowledgement: acknowledgement}
+	case command.GetOpening() != nil:
+		return &pb.PostOpeningResponse{Acknowledgement: acknowledgement}
 	case command.GetBallot() != nil:
-		return &pb.PostBallotResponse{Receipt: b.Signer.Receipt(b.ID, result.Receipt)}
+		return &pb.PostBallotResponse{Receipt: b.Signer.Receipt(b.ID, result.Receipt), Acknowledgement: acknowledgement}
 	case command.GetOrder() != nil, command.GetOwnerOrder() != nil:
 		return posts.OrderResponse(result)
 	}

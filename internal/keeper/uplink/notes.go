@@ -37,7 +37,7 @@ const (
 // PassNotes takes the notes that hosts have sent to a relay.
 func (s *Service) PassNotes(ctx context.Context, r *pb.PassNotesRequest) (*pb.PassNotesResponse, error) {
 	// Notes are signed, so it does no harm if this keeper has missed the relay's removal.
-	if err := s.checkListed(ctx, r.GetToken()); err != nil {
+	if err := s.CheckListed(ctx, r.GetToken()); err != nil {
 		return nil, err
 	}
 	checked, err := s.hold(r.GetClaims())

@@ -166,11 +166,11 @@ func (s *Service) recognize(ctx context.Context, token []byte) error {
 	if err := s.awaitCurrent(ctx); err != nil {
 		return err
 	}
-	return s.checkListed(ctx, token)
+	return s.CheckListed(ctx, token)
 }
 
-// checkListed is recognize by this keeper's own list, which may be old.
-func (s *Service) checkListed(ctx context.Context, token []byte) error {
+// CheckListed is recognize by this keeper's own list, which may be old.
+func (s *Service) CheckListed(ctx context.Context, token []byte) error {
 	hash := sha256.Sum256(token)
 	if !slices.ContainsFunc(s.list.Load().GetRelays(), func(r *pb.Relay) bool { return slices.Equal(r.GetTokenHash(), hash[:]) }) {
 		return pb.Refuse(pb.Reason_REASON_BAD_SIGNATURE, "the operator does not list this relay")

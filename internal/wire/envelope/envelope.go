@@ -5,7 +5,6 @@ package envelope
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -14,18 +13,15 @@ import (
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/support/canon"
+	"kestrelgrid.example/assay/internal/support/merkle"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-const (
-	nonceSize = 16
-	// maxDepth is that of a tree with more leaves than any batch has.
-	maxDepth = 16
-)
+const nonceSize = 16
 
 // Hash is a node of a tree.
-type Hash = [sha256.Size]byte
+type Hash = merkle.Hash
 
 // NewQuestion returns a call that has never been asked before.
 func NewQuestion(procedure string, request proto.Message) (*pb.Question, error) {
@@ -96,8 +92,8 @@ func Leaf(q *pb.Question, a *pb.Answer) Hash {
 }
 
 // Attest signs a tree. The attestation must have all its other fields.
-func Attest(signer protocol.Signer, a *pb.Attestation, tree Tree) *pb.Attestation {
-	a.Signature = signer.Sign(attestationHash(signer.Network, a, tree.root()))
+func Attest(signer protocol.Signer, a *pb.Attestation, tree merkle.Tree) *pb.Attestation {
+	a.Signature = signer.Sign(attestationHash(signer.Network, a, tree.Root()))
 	return a
 }
 
@@ -107,16 +103,16 @@ func attestationHash(network []byte, a *pb.Attestation, root Hash) []byte {
 
 // Check refuses a reply that none of the keepers has signed for this very question.
 func Check(network []byte, keepers []*pb.Keeper, q *pb.Question, reply *pb.AskResponse) error {
-	path, a := reply.GetPath(), reply.GetAttestation()
-	if len(path)%len(Hash{}) != 0 || len(path) > maxDepth*len(Hash{}) {
-		return fmt.Errorf("the answer's path has %d bytes", len(path))
-	}
+	a := reply.GetAttestation()
 	if q.GetKeeper() != 0 && q.GetKeeper() != a.GetKeeper() {
 		return fmt.Errorf("its answer is not from keeper %d", q.GetKeeper())
 	}
-	root := climb(Leaf(q, reply.GetAnswer()), reply.GetPosition(), path)
+	root, err := merkle.Climb(Leaf(q, reply.GetAnswer()), reply.GetPosition(), reply.GetPath())
+	if err != nil {
+		return err
+	}
 	key := protocol.FindKeeper(keepers, a.GetKeeper()).GetKey()
-	if !isSigned(key, attestationHash(network, a, root), a.GetSignature()) {
+	if !IsSigned(key, attestationHash(network, a, root), a.GetSignature()) {
 		return errors.New("no keeper has signed its answer")
 	}
 	return nil

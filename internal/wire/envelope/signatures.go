@@ -18,7 +18,8 @@ var validSignatures [keptSignatures]atomic.Pointer[signature]
 
 var placesSeed = maphash.MakeSeed()
 
-func isSigned(key, hash, bytes []byte) bool {
+// IsSigned reports whether a keeper's key has signed a hash.
+func IsSigned(key, hash, bytes []byte) bool {
 	s := signature{string(key), string(hash), string(bytes)}
 	place := &validSignatures[maphash.Bytes(placesSeed, bytes)%keptSignatures]
 	if kept := place.Load(); kept != nil && *kept == s {

@@ -48,6 +48,8 @@ type Client struct {
 type waiter struct {
 	limit int64
 	done  chan reply
+	// parts is nil unless the call is a stream.
+	parts chan *Buffer
 }
 
 type reply struct {
@@ -65,28 +67,41 @@ func NewClient(conn *tls.Conn, timeouts Timeouts) *Client {
 
 // Call sends a request and reads an answer of at most limit bytes. The error is a *pb.Refusal only if the server sent it.
 func (c *Client) Call(ctx context.Context, procedure string, request, response proto.Message, limit int64) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
 	done := make(chan reply, 1)
-	call, err := c.expect(waiter{limit: limit, done: done})
+	call, err := c.begin(ctx, procedure, request, waiter{limit: limit, done: done})
 	if err != nil {
 		return err
 	}
-	frame, err := Encode(Call, call, procedure, request)
-	if err != nil {
-		c.forget(call)
-		return err
-	}
-	c.send(frame)
 	select {
 	case r := <-done:
 		return r.decode(response)
 	case <-ctx.Done():
-		c.forget(call)
-		c.send(Signal(Cancel, call))
+		c.cancel(call)
 		return ctx.Err()
 	}
+}
+
+// begin sends a request, and returns its call's number.
+func (c *Client) begin(ctx context.Context, procedure string, request proto.Message, w waiter) (call uint32, _ error) {
+	if err := ctx.Err(); err != nil {
+		return 0, err
+	}
+	call, err := c.expect(w)
+	if err != nil {
+		return 0, err
+	}
+	frame, err := Encode(Call, call, procedure, request)
+	if err != nil {
+		c.forget(call)
+		return 0, err
+	}
+	c.send(frame)
+	return call, nil
+}
+
+func (c *Client) cancel(call uint32) {
+	c.forget(call)
+	c.send(Signal(Cancel, call))
 }
 
 func (r reply) decode(response proto.Message) error {
@@ -174,7 +189,7 @@ func (c *Client) receive() error {
 		h, err := r.Next()
 		switch {
 		case err != nil:
-		case h.Kind == Answer || h.Kind == Refusal:
+		case h.Kind == Answer || h.Kind == Refusal || h.Kind == Part:
 			err = c.deliver(r, h)
 		case h.Kind != Alive || h.Size > 0:
 			err = fmt.Errorf("the server sent a frame of kind %d with %d bytes", h.Kind, h.Size)
@@ -195,7 +210,11 @@ func (c *Client) deliver(r *Reader, h Header) error {
 		return r.Skip(h)
 	}
 	body, err := r.Body(h)
-	if err == nil {
+	switch {
+	case err != nil:
+	case h.Kind == Part:
+		c.deliverPart(h.Call, w, body)
+	default:
 		c.finish(h.Call, w, reply{kind: h.Kind, body: body})
 	}
 	return err

@@ -1,4 +1,4 @@
-// Package frames carries unary calls over one TLS connection, at a fraction of the cost of HTTP/2.
+// Package frames carries calls over one TLS connection, at a fraction of the cost of HTTP/2.
 // Both ends choose it by ALPN. docs/api.md states the format, and journal/frames.md what it gains.
 package frames
 
@@ -32,6 +32,8 @@ const (
 	Refusal
 	// Alive says only that the server is reading.
 	Alive
+	// Part has one message of a stream. An empty Answer or a Refusal ends that.
+	Part
 )
 
 const (

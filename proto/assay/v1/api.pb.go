@@ -397,9 +397,11 @@ func (x *PostClaimRequest) GetClosing() bool {
 type PostClaimResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record time at which the keeper had the claim. It shows how long before seal_at the last one must be sent.
-	ReceivedAt    int64 `protobuf:"varint,1,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReceivedAt int64 `protobuf:"varint,1,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
+	// Only from rules 7, and it may be absent then too, as for a repeat.
+	Acknowledgement *Acknowledgement `protobuf:"bytes,70400,opt,name=acknowledgement,proto3" json:"acknowledgement,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PostClaimResponse) Reset() {
@@ -437,6 +439,13 @@ func (x *PostClaimResponse) GetReceivedAt() int64 {
 		return x.ReceivedAt
 	}
 	return 0
+}
+
+func (x *PostClaimResponse) GetAcknowledgement() *Acknowledgement {
+	if x != nil {
+		return x.Acknowledgement
+	}
+	return nil
 }
 
 type PostNoteRequest struct {
@@ -565,9 +574,11 @@ func (x *PostOpeningRequest) GetOpening() *Opening {
 }
 
 type PostOpeningResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in PostClaimResponse.
+	Acknowledgement *Acknowledgement `protobuf:"bytes,70400,opt,name=acknowledgement,proto3" json:"acknowledgement,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PostOpeningResponse) Reset() {
@@ -598,6 +609,13 @@ func (x *PostOpeningResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PostOpeningResponse.ProtoReflect.Descriptor instead.
 func (*PostOpeningResponse) Descriptor() ([]byte, []int) {
 	return file_assay_v1_api_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PostOpeningResponse) GetAcknowledgement() *Acknowledgement {
+	if x != nil {
+		return x.Acknowledgement
+	}
+	return nil
 }
 
 type PostBallotRequest struct {
@@ -645,10 +663,12 @@ func (x *PostBallotRequest) GetBallot() *Ballot {
 }
 
 type PostBallotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// As in PostClaimResponse. It also proves the receipt's entry and fates.
+	Acknowledgement *Acknowledgement `protobuf:"bytes,70400,opt,name=acknowledgement,proto3" json:"acknowledgement,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PostBallotResponse) Reset() {
@@ -684,6 +704,13 @@ func (*PostBallotResponse) Descriptor() ([]byte, []int) {
 func (x *PostBallotResponse) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
+	}
+	return nil
+}
+
+func (x *PostBallotResponse) GetAcknowledgement() *Acknowledgement {
+	if x != nil {
+		return x.Acknowledgement
 	}
 	return nil
 }
@@ -3970,7 +3997,7 @@ var File_assay_v1_api_proto protoreflect.FileDescriptor
 
 const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\xc6\x01\n" +
+	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x17assay/v1/bulletin.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\xc6\x01\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\x12\x12\n" +
@@ -4002,20 +4029,23 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x0fcheckpoint_hash\x18* \x01(\fR\x0echeckpointHash\"S\n" +
 	"\x10PostClaimRequest\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\x12\x18\n" +
-	"\aclosing\x18\x02 \x01(\bR\aclosing\"4\n" +
+	"\aclosing\x18\x02 \x01(\bR\aclosing\"{\n" +
 	"\x11PostClaimResponse\x12\x1f\n" +
 	"\vreceived_at\x18\x01 \x01(\x03R\n" +
-	"receivedAt\"8\n" +
+	"receivedAt\x12E\n" +
+	"\x0facknowledgement\x18\x80\xa6\x04 \x01(\v2\x19.assay.v1.AcknowledgementR\x0facknowledgement\"8\n" +
 	"\x0fPostNoteRequest\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\"\x12\n" +
 	"\x10PostNoteResponse\"A\n" +
 	"\x12PostOpeningRequest\x12+\n" +
-	"\aopening\x18\x01 \x01(\v2\x11.assay.v1.OpeningR\aopening\"\x15\n" +
-	"\x13PostOpeningResponse\"=\n" +
+	"\aopening\x18\x01 \x01(\v2\x11.assay.v1.OpeningR\aopening\"\\\n" +
+	"\x13PostOpeningResponse\x12E\n" +
+	"\x0facknowledgement\x18\x80\xa6\x04 \x01(\v2\x19.assay.v1.AcknowledgementR\x0facknowledgement\"=\n" +
 	"\x11PostBallotRequest\x12(\n" +
-	"\x06ballot\x18\x01 \x01(\v2\x10.assay.v1.BallotR\x06ballot\"A\n" +
+	"\x06ballot\x18\x01 \x01(\v2\x10.assay.v1.BallotR\x06ballot\"\x88\x01\n" +
 	"\x12PostBallotResponse\x12+\n" +
-	"\areceipt\x18\x01 \x01(\v2\x11.assay.v1.ReceiptR\areceipt\"A\n" +
+	"\areceipt\x18\x01 \x01(\v2\x11.assay.v1.ReceiptR\areceipt\x12E\n" +
+	"\x0facknowledgement\x18\x80\xa6\x04 \x01(\v2\x19.assay.v1.AcknowledgementR\x0facknowledgement\"A\n" +
 	"\x12PostGoodbyeRequest\x12+\n" +
 	"\agoodbye\x18\x01 \x01(\v2\x11.assay.v1.GoodbyeR\agoodbye\"\x15\n" +
 	"\x13PostGoodbyeResponse\"Q\n" +
@@ -4372,30 +4402,31 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*Roster)(nil),                  // 63: assay.v1.Roster
 	(*RelayList)(nil),               // 64: assay.v1.RelayList
 	(*Claim)(nil),                   // 65: assay.v1.Claim
-	(*Opening)(nil),                 // 66: assay.v1.Opening
-	(*Ballot)(nil),                  // 67: assay.v1.Ballot
-	(*Receipt)(nil),                 // 68: assay.v1.Receipt
-	(*Goodbye)(nil),                 // 69: assay.v1.Goodbye
-	(*Instruction)(nil),             // 70: assay.v1.Instruction
-	(*Enrolment)(nil),               // 71: assay.v1.Enrolment
-	(*Order)(nil),                   // 72: assay.v1.Order
-	(*OwnerOrder)(nil),              // 73: assay.v1.OwnerOrder
-	(*Finding)(nil),                 // 74: assay.v1.Finding
-	(*Keeper)(nil),                  // 75: assay.v1.Keeper
-	(*Backup)(nil),                  // 76: assay.v1.Backup
-	(*Succession)(nil),              // 77: assay.v1.Succession
-	(*AsOf)(nil),                    // 78: assay.v1.AsOf
-	(*Fact)(nil),                    // 79: assay.v1.Fact
-	(*HostRecord)(nil),              // 80: assay.v1.HostRecord
-	(*Line)(nil),                    // 81: assay.v1.Line
-	(*Figures)(nil),                 // 82: assay.v1.Figures
-	(*OrderSummary)(nil),            // 83: assay.v1.OrderSummary
-	(*PastOrder)(nil),               // 84: assay.v1.PastOrder
-	(*Cutoff)(nil),                  // 85: assay.v1.Cutoff
-	(*Class)(nil),                   // 86: assay.v1.Class
-	(*Network)(nil),                 // 87: assay.v1.Network
-	(*Checkpoint)(nil),              // 88: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 89: assay.v1.Entry
+	(*Acknowledgement)(nil),         // 66: assay.v1.Acknowledgement
+	(*Opening)(nil),                 // 67: assay.v1.Opening
+	(*Ballot)(nil),                  // 68: assay.v1.Ballot
+	(*Receipt)(nil),                 // 69: assay.v1.Receipt
+	(*Goodbye)(nil),                 // 70: assay.v1.Goodbye
+	(*Instruction)(nil),             // 71: assay.v1.Instruction
+	(*Enrolment)(nil),               // 72: assay.v1.Enrolment
+	(*Order)(nil),                   // 73: assay.v1.Order
+	(*OwnerOrder)(nil),              // 74: assay.v1.OwnerOrder
+	(*Finding)(nil),                 // 75: assay.v1.Finding
+	(*Keeper)(nil),                  // 76: assay.v1.Keeper
+	(*Backup)(nil),                  // 77: assay.v1.Backup
+	(*Succession)(nil),              // 78: assay.v1.Succession
+	(*AsOf)(nil),                    // 79: assay.v1.AsOf
+	(*Fact)(nil),                    // 80: assay.v1.Fact
+	(*HostRecord)(nil),              // 81: assay.v1.HostRecord
+	(*Line)(nil),                    // 82: assay.v1.Line
+	(*Figures)(nil),                 // 83: assay.v1.Figures
+	(*OrderSummary)(nil),            // 84: assay.v1.OrderSummary
+	(*PastOrder)(nil),               // 85: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 86: assay.v1.Cutoff
+	(*Class)(nil),                   // 87: assay.v1.Class
+	(*Network)(nil),                 // 88: assay.v1.Network
+	(*Checkpoint)(nil),              // 89: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 90: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	60,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -4405,133 +4436,136 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	63,  // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
 	64,  // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
 	65,  // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	65,  // 7: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
-	66,  // 8: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	67,  // 9: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	68,  // 10: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	69,  // 11: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	70,  // 12: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
-	71,  // 13: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
-	72,  // 14: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	73,  // 15: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
-	74,  // 16: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	62,  // 17: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	63,  // 18: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	75,  // 19: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	76,  // 20: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	62,  // 21: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	59,  // 22: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	59,  // 23: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	77,  // 24: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	78,  // 25: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
-	62,  // 26: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	78,  // 27: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
-	78,  // 28: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
-	60,  // 29: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	78,  // 30: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
-	78,  // 31: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	60,  // 32: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	78,  // 33: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	78,  // 34: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
-	79,  // 35: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	79,  // 36: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	79,  // 37: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	78,  // 38: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
-	78,  // 39: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
-	37,  // 40: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	78,  // 41: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
-	78,  // 42: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
-	80,  // 43: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	78,  // 44: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
-	78,  // 45: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
-	80,  // 46: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	78,  // 47: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
-	78,  // 48: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
-	80,  // 49: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	78,  // 50: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
-	78,  // 51: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
-	81,  // 52: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	78,  // 53: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
-	78,  // 54: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
-	82,  // 55: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
-	78,  // 56: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
-	78,  // 57: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
-	83,  // 58: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
-	78,  // 59: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 60: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	60,  // 61: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	84,  // 62: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	85,  // 63: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	86,  // 64: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	87,  // 65: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	88,  // 66: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	89,  // 67: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	62,  // 68: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	79,  // 69: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	80,  // 70: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	88,  // 71: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	57,  // 72: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	56,  // 73: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
-	24,  // 74: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,   // 75: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,   // 76: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,   // 77: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
-	7,   // 78: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	9,   // 79: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	11,  // 80: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	17,  // 81: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13,  // 82: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	15,  // 83: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	19,  // 84: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	21,  // 85: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	23,  // 86: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	28,  // 87: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	30,  // 88: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	32,  // 89: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	34,  // 90: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	36,  // 91: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	39,  // 92: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	41,  // 93: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	43,  // 94: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	45,  // 95: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	47,  // 96: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	49,  // 97: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
-	51,  // 98: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
-	53,  // 99: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	55,  // 100: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	26,  // 101: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,   // 102: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,   // 103: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,   // 104: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
-	8,   // 105: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	10,  // 106: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	12,  // 107: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	18,  // 108: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14,  // 109: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	16,  // 110: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	20,  // 111: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	22,  // 112: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	24,  // 113: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	29,  // 114: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	31,  // 115: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	33,  // 116: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	35,  // 117: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	38,  // 118: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	40,  // 119: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	42,  // 120: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	44,  // 121: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	46,  // 122: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	48,  // 123: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	50,  // 124: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
-	52,  // 125: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
-	54,  // 126: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	58,  // 127: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	27,  // 128: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	102, // [102:129] is the sub-list for method output_type
-	75,  // [75:102] is the sub-list for method input_type
-	75,  // [75:75] is the sub-list for extension type_name
-	75,  // [75:75] is the sub-list for extension extendee
-	0,   // [0:75] is the sub-list for field type_name
+	66,  // 7: assay.v1.PostClaimResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	65,  // 8: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
+	67,  // 9: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	66,  // 10: assay.v1.PostOpeningResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	68,  // 11: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	69,  // 12: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	66,  // 13: assay.v1.PostBallotResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	70,  // 14: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	71,  // 15: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
+	72,  // 16: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
+	73,  // 17: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	74,  // 18: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	75,  // 19: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	62,  // 20: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	63,  // 21: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	76,  // 22: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	77,  // 23: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	62,  // 24: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	59,  // 25: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	59,  // 26: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	78,  // 27: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	79,  // 28: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
+	62,  // 29: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	79,  // 30: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 31: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
+	60,  // 32: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	79,  // 33: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 34: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	60,  // 35: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	79,  // 36: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 37: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
+	80,  // 38: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	80,  // 39: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	80,  // 40: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	79,  // 41: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 42: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
+	37,  // 43: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	79,  // 44: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 45: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
+	81,  // 46: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	79,  // 47: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 48: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
+	81,  // 49: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	79,  // 50: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 51: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
+	81,  // 52: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	79,  // 53: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 54: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
+	82,  // 55: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	79,  // 56: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 57: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
+	83,  // 58: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	79,  // 59: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 60: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
+	84,  // 61: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	79,  // 62: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 63: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	60,  // 64: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	85,  // 65: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	86,  // 66: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	87,  // 67: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	88,  // 68: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	89,  // 69: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	90,  // 70: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	62,  // 71: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	80,  // 72: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	81,  // 73: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	89,  // 74: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	57,  // 75: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	56,  // 76: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
+	24,  // 77: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,   // 78: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,   // 79: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,   // 80: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
+	7,   // 81: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	9,   // 82: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	11,  // 83: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	17,  // 84: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13,  // 85: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	15,  // 86: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	19,  // 87: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	21,  // 88: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	23,  // 89: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	28,  // 90: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	30,  // 91: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	32,  // 92: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	34,  // 93: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	36,  // 94: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	39,  // 95: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	41,  // 96: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	43,  // 97: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	45,  // 98: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	47,  // 99: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	49,  // 100: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	51,  // 101: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	53,  // 102: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	55,  // 103: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	26,  // 104: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,   // 105: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,   // 106: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,   // 107: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
+	8,   // 108: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	10,  // 109: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	12,  // 110: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	18,  // 111: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14,  // 112: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	16,  // 113: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	20,  // 114: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	22,  // 115: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	24,  // 116: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	29,  // 117: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	31,  // 118: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	33,  // 119: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	35,  // 120: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	38,  // 121: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	40,  // 122: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	42,  // 123: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	44,  // 124: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	46,  // 125: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	48,  // 126: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	50,  // 127: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	52,  // 128: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	54,  // 129: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	58,  // 130: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	27,  // 131: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	105, // [105:132] is the sub-list for method output_type
+	78,  // [78:105] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -4540,6 +4574,7 @@ func file_assay_v1_api_proto_init() {
 		return
 	}
 	file_assay_v1_books_proto_init()
+	file_assay_v1_bulletin_proto_init()
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
 	file_assay_v1_api_proto_msgTypes[58].OneofWrappers = []any{

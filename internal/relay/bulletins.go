@@ -1,0 +1,39 @@
+package relay
+
+import (
+	"kestrelgrid.example/assay/internal/serve"
+	"kestrelgrid.example/assay/internal/wire/bulletins"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// serveBulletins has the relay follow every keeper's signatures, so that no one keeper can hold news back.
+func (r *Relay) serveBulletins() {
+	board := &bulletins.Board{Network: protocol.NetworkID(r.config.Network), Roster: r.knownRoster}
+	r.signers = &bulletins.Signers{Board: board, Token: r.identity.Token, Reach: r.reachSigner}
+	followed := func() (*pb.Roster, *pb.RelayList) {
+		now := r.state.Load()
+		return now.roster, now.relays
+	}
+	service := &serve.Bulletins{Signers: r.signers, Followed: followed}
+	service.Register(r.server)
+}
+
+// knownRoster returns the latest signed roster, or else the network file's.
+func (r *Relay) knownRoster() *pb.Roster {
+	file, signed := r.config.Network, r.state.Load().roster
+	listed := &pb.Roster{Generation: max(file.GetGeneration(), 1), Keepers: file.GetKeepers(), Successions: file.GetSuccessions()}
+	if protocol.LaterRoster(signed, listed) {
+		return signed
+	}
+	return listed
+}
+
+func (r *Relay) reachSigner(keeper uint64) api.SignerServiceClient {
+	u := r.uplinkTo(keeper)
+	if u == nil {
+		return nil
+	}
+	return u.signer
+}

@@ -1,0 +1,156 @@
+package bulletins
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"kestrelgrid.example/assay/internal/support/shallow"
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// Kept is how many of each keeper's last bulletins a server holds. That is a few seconds' worth at the busiest.
+const Kept = 1024
+
+// Board holds each keeper's last bulletins, and finds those that enough keepers have signed alike. It is safe for concurrent use.
+type Board struct {
+	// Network is the network's ID, and Roster returns the one that clients follow.
+	Network []byte
+	Roster  func() *pb.Roster
+	// OnRevision fires when Latest has a new revision that hosts must hear of at once.
+	OnRevision wake.Signal
+
+	latest atomic.Pointer[Confirmed]
+	onAdd  wake.Signal
+
+	mu sync.Mutex
+	// signed has each keeper's own, oldest first, so that a faulty one crowds no other out.
+	signed map[uint64][]*signed
+}
+
+// signed is a bulletin with one keeper's signature, which may be false.
+type signed struct {
+	*pb.Bulletin
+	// news is set for the last of each message.
+	news []byte
+}
+
+// Confirmed is a bulletin that enough keepers have signed, with its news. It never changes.
+type Confirmed struct {
+	Bulletin *pb.Bulletin
+	// Encoded is News in binary form.
+	Encoded []byte
+	News    *pb.News
+}
+
+// Latest returns the newest confirmed bulletin whose news are at hand, or nil.
+func (b *Board) Latest() *Confirmed { return b.latest.Load() }
+
+func (b *Board) checker() Checker { return Checker{b.Network, b.Roster()} }
+
+// Add takes some of a keeper's bulletins, in order, and the news of the last.
+func (b *Board) Add(keeper uint64, bulletins []*pb.Bulletin, news []byte) {
+	if len(bulletins) == 0 {
+		return
+	}
+	defer b.onAdd.Fire()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.hold(keeper, bulletins, news)
+	// The slower of two keepers has sent last what both have.
+	var ends []*signed
+	for _, own := range b.signed {
+		ends = append(ends, own[len(own)-1])
+	}
+	slices.SortFunc(ends, func(x, y *signed) int { return cmp.Compare(y.GetIndex(), x.GetIndex()) })
+	for _, end := range ends {
+		if b.Latest() != nil && end.GetIndex() <= b.Latest().Bulletin.GetIndex() || b.publish(end) {
+			return
+		}
+	}
+}
+
+func (b *Board) hold(keeper uint64, bulletins []*pb.Bulletin, news []byte) {
+	if b.signed == nil {
+		b.signed = map[uint64][]*signed{}
+	}
+	// A keeper that starts again signs its log again.
+	own := slices.DeleteFunc(b.signed[keeper], func(s *signed) bool { return s.GetIndex() >= bulletins[0].GetIndex() })
+	for _, bulletin := range bulletins {
+		own = append(own, &signed{Bulletin: bulletin})
+	}
+	own[len(own)-1].news = news
+	b.signed[keeper] = slices.Delete(own, 0, max(len(own)-Kept, 0))
+	keepers := b.Roster().GetKeepers()
+	maps.DeleteFunc(b.signed, func(id uint64, _ []*signed) bool { return protocol.FindKeeper(keepers, id) == nil })
+}
+
+// publish makes a bulletin the latest, if it is confirmed and has its news.
+func (b *Board) publish(end *signed) bool {
+	bulletin := b.confirm(end.Bulletin)
+	if bulletin == nil {
+		return false
+	}
+	news, err := ReadNews(bulletin, end.news)
+	if err != nil {
+		return false
+	}
+	was := b.latest.Swap(&Confirmed{bulletin, end.news, news})
+	e := news.GetEpoch()
+	// The challenge follows within a round of the log, and would wait behind this.
+	if was == nil || e.GetRevision() != was.News.GetEpoch().GetRevision() && e.GetPhase() != pb.Phase_PHASE_CHALLENGE {
+		b.OnRevision.Fire()
+	}
+	return true
+}
+
+// confirm returns a bulletin with enough valid signatures, or nil. The caller holds the lock.
+func (b *Board) confirm(wanted *pb.Bulletin) *pb.Bulletin {
+	checker, hash := b.checker(), protocol.BulletinHash(b.Network, wanted)
+	needed := protocol.KeepersForABulletin(len(checker.Roster.GetKeepers()))
+	var alike []*pb.KeeperSignature
+	for keeper, own := range b.signed {
+		at, found := slices.BinarySearchFunc(own, wanted.GetIndex(), func(s *signed, index uint64) int { return cmp.Compare(s.GetIndex(), index) })
+		if found && len(own[at].GetSignatures()) == 1 && bytes.Equal(protocol.BulletinHash(b.Network, own[at].Bulletin), hash) {
+			alike = append(alike, &pb.KeeperSignature{Keeper: keeper, Signature: own[at].GetSignatures()[0].GetSignature()})
+		}
+	}
+	if len(alike) < needed {
+		return nil
+	}
+	confirmed := shallow.Copy(wanted)
+	confirmed.Signatures = nil
+	for _, s := range alike {
+		if len(confirmed.GetSignatures()) < needed && checker.isSigned(s.GetKeeper(), hash, s.GetSignature()) {
+			confirmed.Signatures = append(confirmed.Signatures, s)
+		}
+	}
+	if len(confirmed.GetSignatures()) < needed {
+		return nil
+	}
+	return confirmed
+}
+
+// Await returns a bulletin once enough keepers have signed it, or nil if ctx ends first.
+func (b *Board) Await(ctx context.Context, wanted *pb.Bulletin) *pb.Bulletin {
+	for {
+		added := b.onAdd.Wait()
+		b.mu.Lock()
+		confirmed := b.confirm(wanted)
+		b.mu.Unlock()
+		if confirmed != nil {
+			return confirmed
+		}
+		select {
+		case <-added:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
