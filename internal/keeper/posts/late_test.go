@@ -1,11 +1,13 @@
 package posts
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/health/healthtest"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -18,6 +20,9 @@ func TestAClaimThatArrivesAfterTheSealIsDueNeverReachesTheLog(t *testing.T) {
 		healthtest.Run(t, core.Net, func(t *testing.T, k *healthtest.Keeper) {
 			now := func() int64 { return core.View().Summary().GetSealAt() + lateMs }
 			s := New(Config{Network: core.Network, Core: core, Latest: k.Latest, Health: k.Health, Now: now, Submitted: func() {}})
+			s.Prove = func(context.Context, []*pb.Command, []ledger.Result) []*pb.Acknowledgement {
+				return []*pb.Acknowledgement{nil}
+			}
 			go func() { _ = s.Run(t.Context()) }()
 			synctest.Wait()
 			start := time.Now()

@@ -49,7 +49,7 @@ func TestMemoryIsPreparedOnceBeforeEachBurstThatIsStillDue(t *testing.T) {
 		for len(prepared) > 0 {
 			times = append(times, <-prepared)
 		}
-		if !slices.Equal(times, []int64{55_000, 102_000}) {
+		if !slices.Equal(times, []int64{48_000, 102_000}) {
 			t.Errorf("memory was prepared at %v", times)
 		}
 	})

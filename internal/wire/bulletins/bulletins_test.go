@@ -106,7 +106,9 @@ func TestAnAcknowledgementIsForOnePostAndItsFates(t *testing.T) {
 	}
 }
 
-func newBoard() *Board { return &Board{Network: network, Roster: func() *pb.Roster { return six.Roster }} }
+func newBoard() *Board {
+	return &Board{Network: network, Roster: func() *pb.Roster { return six.Roster }}
+}
 
 // send gives a board one keeper's bulletins of some entries, each of which is a revision.
 func send(board *Board, keeper, first, last uint64) {
