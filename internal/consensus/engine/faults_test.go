@@ -161,10 +161,13 @@ func rollBack(t *testing.T) *cluster {
 
 func TestAnOldDiskUndoesNothing(t *testing.T) {
 	c := rollBack(t)
-	before := c.at(4).committed
+	before, end := c.at(4).committed, c.at(3).Status().Disk
 	c.run(10_000)
 	if c.at(4).committed != before {
 		t.Fatal("an old disk has made a quorum")
+	}
+	if now := c.at(3).Status().Disk; now != end {
+		t.Errorf("the old disk ended at %+v, and its status has %+v", end, now)
 	}
 	c.filter = nil
 	c.settle()

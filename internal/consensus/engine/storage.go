@@ -286,7 +286,7 @@ func (n *Node) store(s stretch) {
 // Written reports that writes are durable. Only here does a keeper come to owe a vote.
 func (n *Node) Written(writes []Write) {
 	for _, w := range writes {
-		n.written, n.disk = w.number, w.end
+		n.written = w.number
 		n.unwrittenBytes -= w.bytes()
 		n.pace.EndWrite()
 		for i := range w.entries {
@@ -299,6 +299,10 @@ func (n *Node) Written(writes []Write) {
 		}
 		if w.rejoins {
 			n.becomeCurrent(w.meta.committed)
+		}
+		// A disk that may be old catches up without a quorum. The operator who is to vouch for it must still see where it ended.
+		if n.self.standing != Restarted {
+			n.disk = w.end
 		}
 		if w.meta.state.Generation.Number == n.state.Generation.Number {
 			n.owed = w.meta.state.Owed() // guard: sign-what-is-durable
