@@ -103,7 +103,7 @@ type Config struct {
 	Logger *slog.Logger
 	// OnRoster, if set, is told of each later roster that this keeper is in, again until it returns nil.
 	OnRoster func(*pb.Roster) error
-	// NewReplica makes the replicated log; replica.NewRunner if nil.
+	// NewReplica makes the replicated log; the function NewReplica if nil.
 	NewReplica func(replica.Config) (Replica, error)
 }
 

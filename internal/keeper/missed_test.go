@@ -90,7 +90,7 @@ func TestAStrangersRosterCountsOnlyIfTheKeepersHaveDealtForIt(t *testing.T) {
 			if id == 1 {
 				settings.Store(&given)
 			}
-			return replica.NewRunner(given)
+			return keeper.NewReplica(given)
 		}
 	}})
 	c.Stop(2)
