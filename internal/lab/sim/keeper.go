@@ -111,7 +111,7 @@ func (p *process) open() error {
 	}
 	p.core, err = core.New(core.Config{
 		ID: p.id, Network: w.network, Genesis: w.genesis, Archive: p.archive, KeepOpenings: w.keepOpenings, Proofs: p.proofs,
-		Signer: p.signer(), Skipped: p.checkBlame, NewestRules: p.release, NotesWait: p.logNotesSoon,
+		Signer: p.signer(), Skipped: p.checkBlame, NewestRules: p.release, NotesWait: p.logNotesSoon, Applied: p.checkBulletin,
 		Combine: ledgertest.Combine, Sign: sign, Prepared: func(*pb.Roster) bool { return true }, FirstNonce: w.rand.Uint64(),
 	})
 	if err != nil {

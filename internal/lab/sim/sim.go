@@ -108,13 +108,15 @@ type world struct {
 	keepers []*keeper // by ID, from 1
 	hosts   []*host
 	// notes are those sent since the last freeze.
-	notes    []*sentNote
-	sealed   map[uint64]*sealedEpoch
-	net      network
-	auditor  auditor
-	operator operator
-	rollout  rollout
-	calm     bool
+	notes []*sentNote
+	// bulletins has, by index, what keepers would sign.
+	bulletins map[uint64]bulletin
+	sealed    map[uint64]*sealedEpoch
+	net       network
+	auditor   auditor
+	operator  operator
+	rollout   rollout
+	calm      bool
 	// signedVotes has the keepers run package engine in place of Raft. The build tag "votes" sets it for every schedule.
 	signedVotes bool
 	// forger is the keeper that proposes false batches, or 0.
