@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus"
 )
@@ -15,6 +16,8 @@ type applying struct {
 	cost            int64
 	// wanted is who is to keep the record, as far as the Machine has applied it.
 	wanted consensus.Members
+	// wantedAt is the entry by which those voters were first wanted.
+	wantedAt uint64
 }
 
 // Task is work for the Machine: a snapshot to restore, a batch to apply, or neither.
@@ -80,6 +83,9 @@ func (n *Node) queueCommitted() {
 // Applied reports that the Machine has taken a task.
 func (n *Node) Applied(t Task) {
 	a := &n.applying
+	if !slices.Equal(a.wanted.Voters, t.result.wanted.Voters) {
+		a.wantedAt = t.index
+	}
 	a.applied, a.wanted = t.index, t.result.wanted
 	a.cost -= t.cost
 	for _, id := range a.wanted.All() {

@@ -73,6 +73,10 @@ func (n *Node) takeBeat(from *link, b *Beat) {
 	earlier := from.beat
 	from.beat = *b
 	_, mono := n.cfg.Clock()
+	from.tripMs = 0
+	if b.Time.EchoMs >= 0 {
+		from.tripMs, _ = b.Time.Age(mono)
+	}
 	if age, _ := b.Time.Age(mono); b.Time.Clockless || max(age, b.Time.SentMs-earlier.Time.SentMs) > hitchMs {
 		from.hitchTick = n.ticks
 	}

@@ -151,16 +151,27 @@ func (n *Node) nextClosing() []Item {
 	if changes {
 		roster = n.wantedRoster()
 	}
+	leader := n.firstLeaderOf(roster)
+	if leader == 0 {
+		changes, roster, leader = false, n.roster(), n.cfg.ID
+	}
 	if !changes && n.pool.rejoins == 0 || !n.self.closed.take(n.ticks, closingBurstTicks-closingTicks, closingTicks) {
 		return nil
 	}
-	leader := roster[0]
-	for _, id := range roster {
-		if leader != n.cfg.ID && (id == n.cfg.ID || n.isFitToLead(n.link(id))) {
-			leader = id // this keeper if it stays, or else the newest that is fit
+	return append(n.unlogged(Rejoin), NewItem(Closing, EncodeClosing(roster, leader)))
+}
+
+// firstLeaderOf returns this keeper if it stays, or else the newest that is fit and has applied the order, which shows that its disk works. It is zero if there is none.
+func (n *Node) firstLeaderOf(roster []uint64) uint64 {
+	if slices.Contains(roster, n.cfg.ID) {
+		return n.cfg.ID
+	}
+	for _, id := range slices.Backward(roster) {
+		if l := n.link(id); n.isFitToLead(l) && l.beat.Pace.Applied >= n.applying.wantedAt {
+			return id
 		}
 	}
-	return append(n.unlogged(Rejoin), NewItem(Closing, EncodeClosing(roster, leader)))
+	return 0
 }
 
 // mayClose reports whether an offer is no closing block, or one that may be stored now. Its items are at hand.

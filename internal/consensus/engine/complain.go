@@ -15,6 +15,8 @@ const (
 	commitTicks = 2 * second
 	// Time does not count while bytes arrive or disks are slow. A faulty leader can drip bytes, so that lasts for pauseTicks at most.
 	pauseTicks = 10 * second
+	// No other leader could do with fewer round trips and writes. The writes allow for a change of view, and for waiting behind one another.
+	tripsACommit, writesACommit = 3, 12
 	// busyBytes committed in a second show that the log is full, and not stuck.
 	busyBytes = 1 << 20
 
@@ -23,6 +25,8 @@ const (
 	maxDoublings = 6
 	// silentTicks double less often, since a dead leader costs that long.
 	maxSilentDoublings = 2
+	// A leader that comes back from a silence shows that leaders may be so slow. Keepers allow for half as much again, for forgivenTicks.
+	forgivenTicks = 30 * second
 	// After fussyFailures, a keeper that seems unfit gets its turn too, so that a faulty one cannot be the only choice.
 	fussyFailures = 3
 	// A leader that is plainly at fault, after steadyTicks of prompt beats, counts as deposed for deposedTicks.
@@ -40,9 +44,19 @@ type patience struct {
 	led    moment
 	// unsettled is since when the view has committed nothing that the node waits for.
 	unsettled moment
-	// doublings last changed at changedTick.
-	doublings   uint
-	changedTick int64
+	// doublings last changed at changedTick, and were last needed at neededTick.
+	doublings               uint
+	changedTick, neededTick int64
+	// A leader may be silent for silenceTicks until forgetTick.
+	silenceTicks, forgetTick int64
+	// A quorum's round trip takes tripTicks. Its writes have taken writeTicks, which is remembered until writesTick, as they come in turns.
+	tripTicks, writeTicks, writesTick int64
+	// aloneTick is when the node last had no recent word from a quorum. A leader's silence then proves nothing.
+	aloneTick int64
+	// The last leader was replaced at replacedTick. It counts as deposed if it is to blame, and the next view soon begins.
+	replaced     *link
+	replacedTick int64
+	isToBlame    bool
 	// committedBytes fade by a twentieth in each tick, and so are about those of the last second.
 	committedBytes int64
 }
@@ -57,8 +71,9 @@ func (p *patience) enter(leader uint64, now moment) {
 	p.unsettled = now
 }
 
-func (p *patience) fail(tick int64) {
-	if p.doublings > 0 || p.changedTick != 0 && tick-p.changedTick < provenTicks {
+// fail doubles the timeouts, unless this is the first failure in a while and the leader is simply gone.
+func (p *patience) fail(tick int64, isTooSlow bool) {
+	if isTooSlow || p.doublings > 0 || p.changedTick != 0 && tick-p.changedTick < provenTicks {
 		p.doublings = min(p.doublings+1, maxDoublings) // guard: timeouts-double
 	}
 	p.changedTick, p.leader = tick, 0
@@ -67,12 +82,20 @@ func (p *patience) fail(tick int64) {
 func (n *Node) tickPatience() {
 	p := &n.patience
 	p.committedBytes -= p.committedBytes / second
-	busy := p.committedBytes > busyBytes || slices.ContainsFunc(n.links, n.isArriving) || n.pace.QuorumWriteTicks() > 0
+	p.tripTicks = n.quorumTripTicks()
+	writeTicks := n.pace.QuorumWriteTicks()
+	if writeTicks >= p.writeTicks || n.ticks >= p.writesTick {
+		p.writeTicks, p.writesTick = writeTicks, n.ticks+2*writeTicks
+	}
+	if !n.hearsQuorumOf(func(l *link) bool { return n.heardWithin(l, recentTicks) }) {
+		p.aloneTick = n.ticks
+	}
+	busy := p.committedBytes > busyBytes || slices.ContainsFunc(n.links, n.isArriving) || p.writeTicks > 0
 	if !busy {
 		p.calm++
 	}
-	if !n.hearsQuorum() {
-		p.led = n.moment()
+	if !n.hearsQuorumOf(func(l *link) bool { return l == n.self || l.beat.Committed >= n.chain.base() }) {
+		p.led = n.moment() // no leader can commit while a needed keeper takes a snapshot
 	}
 	if n.state.IsSettled() {
 		p.unsettled = n.moment()
@@ -80,19 +103,79 @@ func (n *Node) tickPatience() {
 	if n.ticks-p.unsettled.tick > remindTicks || !n.hearsQuorum() {
 		n.link(n.viewLeader()).hitchTick = n.ticks
 	}
+	if p.isToBlame && n.state.Begun && n.ticks-p.replacedTick <= steadyTicks {
+		p.replaced.deposedUntil, p.isToBlame = n.ticks+deposedTicks, false
+	}
+	n.halveTimeouts()
+}
+
+// halveTimeouts takes a doubling back once it has not been needed for a while. A faulty leader can make it seem needed, so it goes in the end anyway.
+func (n *Node) halveTimeouts() {
+	p := &n.patience
+	if p.doublings == 0 {
+		return
+	}
+	if n.isOverdueAt(p.doublings-1, p.unsettled, commitTicks) || n.isCensoredAt(p.doublings-1, consensus.MaxProposal) {
+		p.neededTick = n.ticks
+	}
 	works := n.state.CommitHead().View == n.state.View && n.view.grievance == ""
-	if p.doublings > 0 && works && n.ticks-p.changedTick >= provenTicks {
+	isSpare := n.ticks-max(p.changedTick, p.neededTick) >= max(provenTicks, commitTicks<<(p.doublings-1))
+	if works && (isSpare || n.ticks-p.changedTick >= provenTicks<<p.doublings) {
 		p.doublings, p.changedTick = p.doublings-1, n.ticks
 	}
 }
 
+// quorumTripTicks is the round trip to the nearest majority, which no faulty keeper can stretch while a sound majority talks.
+func (n *Node) quorumTripTicks() int64 {
+	trips := make([]int64, 0, 8)
+	for _, id := range n.roster() {
+		if l := n.link(id); n.isLive(l) {
+			trips = append(trips, l.tripMs*second/1000)
+		}
+	}
+	majority := n.state.Generation.Majority()
+	if len(trips) < majority {
+		return 0
+	}
+	slices.Sort(trips)
+	return min(trips[majority-1], pauseTicks)
+}
+
+// noteSilence is told before a keeper's run is heard again.
+func (n *Node) noteSilence(from *link) {
+	p, silence := &n.patience, n.ticks-from.heardTick
+	hasLed := from.id == n.viewLeader() || from == p.replaced && from.heardTick <= p.replacedTick
+	if !hasLed || silence <= recentTicks || silence > silentTicks<<maxSilentDoublings {
+		return
+	}
+	if n.ticks >= p.forgetTick {
+		p.silenceTicks = 0
+	}
+	p.silenceTicks, p.forgetTick = max(p.silenceTicks, silence*3/2), n.ticks+forgivenTicks
+}
+
+func (n *Node) isSilent(leader *link) bool {
+	p := &n.patience
+	limit := silentTicks << min(p.doublings, maxSilentDoublings)
+	if n.ticks < p.forgetTick {
+		limit = max(limit, p.silenceTicks)
+	}
+	return n.ticks-leader.heardTick > limit && n.ticks-p.aloneTick > beatTicks
+}
+
 // isOverdue reports whether the leader has had long enough for something that has waited since a moment.
 func (n *Node) isOverdue(since moment, ticks int64) bool {
+	return n.isOverdueAt(n.patience.doublings, since, ticks)
+}
+
+func (n *Node) isOverdueAt(doublings uint, since moment, ticks int64) bool {
 	p := &n.patience
-	if p.calm-max(since.calm, p.led.calm) > ticks<<p.doublings {
+	calmLimit := max(ticks<<doublings, tripsACommit*p.tripTicks+second)
+	if p.calm-max(since.calm, p.led.calm) > calmLimit {
 		return true
 	}
-	return n.ticks-max(since.tick, p.led.tick) > (ticks+pauseTicks)<<p.doublings // guard: pause-is-bounded
+	limit := calmLimit + pauseTicks<<doublings + writesACommit*p.writeTicks
+	return n.ticks-max(since.tick, p.led.tick) > limit // guard: pause-is-bounded
 }
 
 // resigned reports whether the view's leader has said that it cannot lead.
@@ -126,7 +209,13 @@ func (n *Node) judgeLeader() {
 
 func (n *Node) cannotLead() bool {
 	deaf := n.ticks > liveTicks && !n.hearsQuorum() && len(n.roster()) > 1
-	return !n.isVoter() || n.state.Begun && n.view.ledFrom == 0 || deaf || n.pace.Lag() != "" && n.hasHeir()
+	return !n.isVoter() || n.state.Begun && n.view.ledFrom == 0 || deaf || n.pace.Lag() != "" && n.count(n.roster(), n.saysItCouldLead) > 0
+}
+
+// saysItCouldLead goes by another keeper's word, since a keeper that lags may have no sound link to any.
+func (n *Node) saysItCouldLead(l *link) bool {
+	b := &l.beat
+	return l != n.self && n.mayLead(l) && !b.Time.Clockless && !b.Pace.Lagging && !b.Pace.CutOff
 }
 
 func (n *Node) findGrievance() string {
@@ -134,14 +223,14 @@ func (n *Node) findGrievance() string {
 	switch {
 	case n.resigned(leader):
 		return "it has resigned"
-	case n.ticks-leader.heardTick > silentTicks<<min(n.patience.doublings, maxSilentDoublings): // guard: complain-of-silence
+	case n.isSilent(leader): // guard: complain-of-silence
 		return "it is silent"
 	case v.grudge != "":
 		return v.grudge
 	case leader.signedTwoHistories && n.hasHeir():
 		return "it has signed two histories"
-	case n.fetching.commit != nil && n.committed < n.state.CommitHead().Index && n.isFetchingWell():
-		return "" // what this keeper waits for may be among the entries that it is fetching
+	case n.committed < n.state.CommitHead().Index:
+		return "" // what this keeper waits for may be among the entries that it lacks
 	case v.refusal != "" && v.refusedAt == n.state.Tip:
 		return v.refusal
 	case n.isOverdue(n.patience.unsettled, commitTicks): // guard: complain-of-stall

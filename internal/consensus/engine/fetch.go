@@ -218,7 +218,7 @@ func (n *Node) tickFetching() {
 	if f.commit == nil {
 		f.committedTick = n.ticks
 	}
-	if f.open && n.waitsFor(n.link(f.source), f.askedTick, answerTicks, f.failures) {
+	if f.open && n.waitsFor(n.link(f.source), f.askedTick, answerTicks, pauseTicks, f.failures) {
 		return
 	}
 	if f.open {
@@ -237,7 +237,8 @@ func (n *Node) tickFetching() {
 			f.missing, f.missingTick = ask.Items[0], n.ticks
 		}
 		waited, busy := n.ticks-f.missingTick, slices.ContainsFunc(n.links, n.isArriving)
-		if waited < graceTicks-1 || busy && waited < second {
+		wouldQueue := f.commit == nil && f.source == n.viewLeader() && n.isArriving(n.link(f.source))
+		if waited < graceTicks-1 || busy && waited < second || wouldQueue && waited < pauseTicks/2 {
 			return
 		}
 	}
@@ -245,10 +246,10 @@ func (n *Node) tickFetching() {
 }
 
 // waitsFor reports whether an answer may still come. One that is arriving gets longer, and more so after each round of failures.
-func (n *Node) waitsFor(source *link, askedTick, ticks int64, failures int) bool {
+func (n *Node) waitsFor(source *link, askedTick, ticks, arrivingTicks int64, failures int) bool {
 	doublings := min(failures/len(n.links), maxDoublings)
 	waited := n.ticks - askedTick
-	return waited < ticks<<min(doublings, maxSilentDoublings) || n.isArriving(source) && waited < pauseTicks<<doublings
+	return waited < ticks<<min(doublings, maxSilentDoublings) || n.isArriving(source) && waited < arrivingTicks<<doublings
 }
 
 // askAgainIfEager keeps a node that is catching up from waiting for ticks.

@@ -45,10 +45,20 @@ func (n *Node) offerBlocks() {
 }
 
 // nextBlock returns the items of a closing block, or else some batches, or none. A closing block needs no clock.
+// Batches go first in a new generation, or a keeper that asks to rejoin without end would leave them no turn.
 func (n *Node) nextBlock() (items []Item, stamp int64) {
+	if n.state.Tip == n.state.Generation.Root { // guard: batches-between-closings
+		if items, stamp := n.nextBatches(); len(items) > 0 {
+			return items, stamp
+		}
+	}
 	if items := n.nextClosing(); len(items) > 0 {
 		return items, n.chain.at(n.state.Tip.Index).Stamp
 	}
+	return n.nextBatches()
+}
+
+func (n *Node) nextBatches() (items []Item, stamp int64) {
 	if !n.pool.changed {
 		return nil, 0
 	}

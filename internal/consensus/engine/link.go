@@ -21,6 +21,8 @@ type link struct {
 	heardTick, arrivingTick int64
 	// hitchTick is when a beat last came late or said that its keeper could not stamp, or when a view that it led last stalled.
 	hitchTick int64
+	// tripMs is the round trip that its last beat showed.
+	tripMs int64
 	// beat is the latest that was made for this node's run.
 	beat Beat
 	// runs is the hash of the beat's list, or zero if that lacks this node's run.
@@ -87,10 +89,12 @@ func (n *Node) count(ids []uint64, holds func(*link) bool) (count int) {
 }
 
 // hearsQuorum reports whether the live keepers could make a quorum.
-func (n *Node) hearsQuorum() bool {
+func (n *Node) hearsQuorum() bool { return n.hearsQuorumOf(func(*link) bool { return true }) }
+
+func (n *Node) hearsQuorumOf(fits func(*link) bool) bool {
 	g := n.state.Generation
 	from := func(least Standing) int {
-		return n.count(g.Roster, func(l *link) bool { return n.isLive(l) && l.standing >= least })
+		return n.count(g.Roster, func(l *link) bool { return n.isLive(l) && l.standing >= least && fits(l) })
 	}
 	return from(Vouched) >= g.Majority() || from(Restarted) >= g.ColdQuorum()
 }
@@ -103,6 +107,9 @@ func (n *Node) hear(from *link, m Message) {
 		*from = link{id: from.id, reputation: from.reputation, run: m.Run}
 		n.time.Forget(from.id)
 		n.pace.Meet(from.id)
+	}
+	if !isNew {
+		n.noteSilence(from)
 	}
 	from.standing = max(from.standing, m.Standing)
 	from.heardTick = n.ticks

@@ -12,6 +12,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -73,6 +74,8 @@ type Node struct {
 	rand *rand.Rand
 	out  Output
 	err  error // why the node halted
+	// One that has met two histories still sends beats until lastBeatTick, so that the others halt too.
+	lastBeatTick int64
 
 	ticks int64
 	self  *link
@@ -158,7 +161,12 @@ func (n *Node) isVoter() bool {
 }
 
 // halt stops the node for good, unless the reason is nil.
-func (n *Node) halt(reason error) { n.err = cmp.Or(n.err, reason) }
+func (n *Node) halt(reason error) {
+	if n.err == nil && errors.Is(reason, ErrForked) {
+		n.lastBeatTick = n.ticks + recentTicks
+	}
+	n.err = cmp.Or(n.err, reason)
+}
 
 // Output does all that the inputs since the last call allow, and returns the work that results.
 // After an error the node has halted and must not be used.
@@ -178,10 +186,13 @@ func (n *Node) Output() (Output, error) {
 		n.offerBlocks()
 		n.askAgainIfEager()
 	}
-	if n.err != nil {
+	if n.err != nil && n.ticks >= n.lastBeatTick {
 		return Output{}, n.err
 	}
 	out := n.out
+	if n.err != nil {
+		out = Output{Messages: slices.DeleteFunc(out.Messages, func(m Message) bool { return m.Body.kind() != kindBeat })}
+	}
 	n.out = Output{}
 	out.ReadsDone, out.ReadsFailed = n.reads.done, n.reads.failed
 	return out, nil
@@ -219,6 +230,9 @@ func (n *Node) Tick() {
 // Step takes a message from another keeper.
 func (n *Node) Step(m Message) {
 	from := n.link(m.From)
+	if beat, is := m.Body.(*Beat); is && n.err != nil {
+		from.beat = *beat
+	}
 	if from == n.self || n.err != nil {
 		return
 	}

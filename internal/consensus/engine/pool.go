@@ -175,15 +175,17 @@ func (n *Node) isTaken(item Item) bool {
 	return n.state.Begun && n.committed < at && at <= n.state.Tip.Index
 }
 
-// unlogged returns a block's worth of the items of one kind that no block has yet.
+// unlogged returns a block's worth of the items of one kind that no block has yet. Small ones go first, so that no burst holds them up.
 func (n *Node) unlogged(kind ItemKind) (items []Item) {
 	size := 0
-	for _, p := range n.pool.items {
-		if size >= blockBytes || len(items) == maxBlockLinks-1 {
-			break
-		}
-		if p.Kind == kind && !n.isTaken(p.Item) {
-			items, size = append(items, p.Item), size+len(p.Data)
+	for _, small := range []bool{true, false} {
+		for _, p := range n.pool.items {
+			if size >= blockBytes || len(items) == maxBlockLinks-1 {
+				break
+			}
+			if p.Kind == kind && small == (len(p.Data) <= maxUrgentItemBytes) && !n.isTaken(p.Item) {
+				items, size = append(items, p.Item), size+len(p.Data)
+			}
 		}
 	}
 	return items
@@ -245,7 +247,7 @@ func (n *Node) noteReminder(p *pending) bool {
 func (n *Node) takeRemind(from *link, m *Remind) {
 	if !m.Lacking {
 		lacking := slices.DeleteFunc(slices.Clone(m.Items), func(d voting.Digest) bool { return !n.lacks(d, m.After) })
-		if len(lacking) > 0 {
+		if len(lacking) > 0 && !n.isArriving(from) { // else they may be on their way
 			n.send(from, &Remind{Items: lacking, Lacking: true})
 		}
 		return
@@ -258,13 +260,16 @@ func (n *Node) takeRemind(from *link, m *Remind) {
 }
 
 // isCensored reports whether an item of up to some size is still not committed long after the leader was reminded of it.
-func (n *Node) isCensored(size int) bool {
+func (n *Node) isCensored(size int) bool { return n.isCensoredAt(n.patience.doublings, size) }
+
+func (n *Node) isCensoredAt(doublings uint, size int) bool {
 	return slices.ContainsFunc(n.pool.items, func(p *pending) bool {
 		ticks := omittedTicks
 		if p.Kind == Rejoin {
 			ticks += closingTicks // guard: rejoin-waits-its-turn
 		}
-		return p.reminded != nil && len(p.Data) <= size && n.isOverdue(*p.reminded, ticks)
+		needsTime := p.Kind == Batch && !n.time.Agreed() // no other leader could stamp it either
+		return p.reminded != nil && len(p.Data) <= size && !needsTime && n.isOverdueAt(doublings, *p.reminded, ticks)
 	})
 }
 

@@ -20,6 +20,9 @@ import (
 // snapshotTicks is how long a snapshot may take to start coming. A keeper is sent one no more often.
 const snapshotTicks = 3 * second / 2
 
+// arrivingSnapshotTicks is how long one may take on a thin link. A faulty keeper that drips bytes holds a refill up for as long.
+const arrivingSnapshotTicks = 45 * second
+
 var errUnsealed = errors.New("no second keeper has signed the snapshot that it was sent")
 
 // Snapshot is the Machine's state after a committed entry.
@@ -74,12 +77,13 @@ type snapshots struct {
 	next  *Snapshot
 
 	// One was last asked of source, at askedTick. It is awaited until it comes or is given up.
-	source       uint64
-	askedTick    int64
-	awaited      bool
-	failures     int
-	transferring bool
-	failure      error // why the last one was not installed
+	// The next is asked of the same keeper, unless that has been passedOver for failing.
+	source, passedOver uint64
+	askedTick          int64
+	awaited            bool
+	failures           int
+	transferring       bool
+	failure            error // why the last one was not installed
 }
 
 func (n *Node) sealSnapshot(s *Snapshot) {
@@ -133,7 +137,7 @@ func (n *Node) compactIfSealed() {
 	// A keeper that is just behind is spared the snapshot. One that has not reached the last would keep the log growing for ever.
 	through := s.index
 	for _, l := range n.links {
-		if l != n.self && n.isLive(l) && l.beat.Committed >= s.stored {
+		if l != n.self && n.isLive(l) && n.pace.KeepsUp(l.id) && l.beat.Committed >= s.stored {
 			through = min(through, l.beat.Committed)
 		}
 	}
@@ -154,20 +158,30 @@ func (n *Node) eraAfter(index uint64) int {
 // tickSnapshots asks for one if another keeper no longer has the entries that this one lacks, and none come.
 func (n *Node) tickSnapshots() {
 	s := &n.snapshots
-	if s.transferring || s.askedTick != 0 && n.waitsFor(n.link(s.source), s.askedTick, snapshotTicks, s.failures) {
+	if s.transferring || s.askedTick != 0 && n.waitsFor(n.link(s.source), s.askedTick, snapshotTicks, arrivingSnapshotTicks, s.failures) {
 		return
 	}
 	if s.awaited {
 		s.failures++
 	}
+	if s.awaited || s.failure != nil {
+		s.passedOver = s.source
+	}
 	s.awaited = false
 	if n.fetching.commit != nil && n.isFetchingWell() {
 		return
 	}
-	source := n.firstFrom(s.source+1, func(l *link) bool { return n.isLive(l) && l.beat.Base > n.committed })
-	if source == nil {
+	sources := slices.DeleteFunc(slices.Clone(n.links), func(l *link) bool { return !n.isLive(l) || l.beat.Base <= n.committed })
+	if len(sources) == 0 {
 		s.failures, s.failure = 0, nil
 		return
+	}
+	source := sources[n.cfg.ID%uint64(len(sources))] // so that keepers which are refilled together share no link
+	if s.source != 0 {
+		source = n.firstFrom(s.source, func(l *link) bool { return slices.Contains(sources, l) })
+	}
+	if source.id == s.passedOver {
+		source = n.firstFrom(source.id+1, func(l *link) bool { return slices.Contains(sources, l) })
 	}
 	s.source, s.askedTick, s.awaited = source.id, n.ticks, true
 	n.send(source, &Ask{Snapshot: true})
@@ -211,8 +225,8 @@ func (n *Node) takeSnapshot(from *link, m *Snapshot) {
 
 // isSoleSource reports whether no other keeper can have the record, as when a lone keeper is joined by others.
 func (n *Node) isSoleSource(source *link) bool {
-	if n.isFilled() {
-		return slices.Equal(n.roster(), []uint64{source.id})
+	if isLone := slices.Equal(n.roster(), []uint64{source.id}); isLone || n.self.standing > Empty {
+		return isLone
 	}
 	mayHaveIt := func(l *link) bool { return l != source && (l.run == 0 || l.standing > Empty) }
 	return n.count(n.cfg.Members, mayHaveIt) == 0
@@ -268,6 +282,6 @@ func (n *Node) install(s *Snapshot) {
 func (n *Node) startAt(s *Snapshot) {
 	n.chain, n.eras = newChain(s.At, s.Stamp), []era{{Generation: s.Generation}}
 	n.committed, n.applying.queued = s.At.Index, s.At.Index
-	n.snapshots = snapshots{stored: s.At.Index, source: n.snapshots.source, transferring: n.snapshots.transferring}
+	n.snapshots = snapshots{stored: s.At.Index, source: n.snapshots.source, passedOver: n.snapshots.passedOver, transferring: n.snapshots.transferring}
 	n.sealSnapshot(s)
 }

@@ -97,11 +97,10 @@ func (n *Node) leaveIfWarranted(complaints []voting.Checked) {
 		return
 	}
 	if !resigned {
-		n.patience.fail(n.ticks)
+		waits := reason != "" || slices.ContainsFunc(n.pool.items, func(p *pending) bool { return p.reminded != nil })
+		n.patience.fail(n.ticks, waits && n.heardWithin(leader, recentTicks))
 	}
-	if blamed {
-		leader.deposedUntil = n.ticks + deposedTicks
-	}
+	n.patience.replaced, n.patience.replacedTick, n.patience.isToBlame = leader, n.ticks, blamed
 	n.cfg.Logger.Info("changing the leader", "from", leader.id, "to", n.viewLeader(), "view", n.state.View, "complaint", reason)
 	n.enterView()
 	n.persist(Write{}) // guard: store-leave

@@ -9,6 +9,9 @@ import (
 // relistTicks space the changes of a list of runs, so that a keeper which claims run after run cannot keep the unsure ones from agreeing.
 const relistTicks = second
 
+// listenTicks is how long a lone keeper waits after a restart.
+const listenTicks = 2*second + 1
+
 // ballots is a node's own votes, and those that it has been sent.
 type ballots struct {
 	tally voting.Tally
@@ -55,7 +58,9 @@ func (n *Node) draft(s voting.Statement) (voting.Vote, bool) {
 		return v, true
 	}
 	// A lone keeper has nobody to check its disk against. But a disk that says so while others are named may just be old.
-	if len(n.roster()) == 1 && len(n.cfg.Members) > 1 { // guard: lone-disk-may-be-old
+	// If none is named, it first listens for any that joined after the disk was copied.
+	isListening := n.state.Generation.Number > 0 && n.ticks <= listenTicks
+	if len(n.roster()) == 1 && (len(n.cfg.Members) > 1 || isListening) { // guard: lone-disk-may-be-old
 		return v, false
 	}
 	v.Runs = n.link(n.state.Generation.LeaderOf(s.View)).runs

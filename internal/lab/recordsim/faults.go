@@ -65,8 +65,8 @@ func (w *world) crashMany() {
 
 // strikeWhen waits a little while for a keeper to be in some state, and strikes at that very moment.
 func (w *world) strikeWhen(isDue func(*keeper) bool, strike func(*keeper)) {
-	const patienceMs = 500
-	deadline := w.nowMs + patienceMs
+	const waitMs = 500
+	deadline := w.nowMs + waitMs
 	var look func()
 	look = func() {
 		i := slices.IndexFunc(w.keepers, func(k *keeper) bool { return k.isRunning() && isDue(k) })
@@ -277,13 +277,12 @@ var errNoRoom = errors.New("no room for the history behind a snapshot")
 func (w *world) slowOneDown() {
 	k := pick(w, w.keepers...)
 	k.writeMs, k.applyMs, k.transferMs = pick[int64](w, 2, 80, 900), pick[int64](w, 0, 0, 150), w.downtime()
-	k.refusal = pick(w, nil, nil, errNoRoom)
-	w.note("fault: slow disk or machine", k, k.writeMs, k.applyMs)
+	k.refusal, k.diskHangs, k.machineHangs = pick(w, nil, nil, errNoRoom), w.chance(0.1), w.chance(0.1)
+	w.note("fault: slow disk or machine", k, k.writeMs, k.applyMs, k.diskHangs, k.machineHangs)
 }
 
 // setClock leaves a majority of the clocks right, unless the schedule has given up the bounds on record time.
 func (w *world) setClock() {
-	const hour = 3600 * second
 	k := pick(w, w.keepers...)
 	spare := uint64(w.setting.Keepers - majorityOf(w.setting.Keepers))
 	isSpare := w.liar == nil && k.id <= spare || w.liar != nil && k.id < spare

@@ -239,7 +239,7 @@ func (l *liar) offerFreely(k *keeper, g *generation, s voting.State) {
 }
 
 func (l *liar) offerFlaw(g *generation, s voting.State, stamp int64) {
-	const day = 24 * 3600 * second
+	const day = 24 * hour
 	last := l.stampAt(s.Tip)
 	offer := func(stamp int64, items ...engine.Item) voting.Point {
 		return l.offer(g, s.View, s.Tip, everyone, stamp, items...)

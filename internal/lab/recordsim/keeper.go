@@ -34,6 +34,16 @@ type keeper struct {
 	skewMs, driftPPM int64
 	// A write, the applying of an entry and a snapshot's transfer take this long.
 	writeMs, applyMs, transferMs int64
+	// No write ends while the disk hangs, and no entry is applied while the Machine does.
+	diskHangs, machineHangs bool
+	// heavyMs is how long it is busy after it has applied the item "heavy".
+	heavyMs int64
+	// storesNoProofs is what it answers to ProofsStalled.
+	storesNoProofs bool
+	// blocksChanges is set if it takes no step to change the keepers.
+	blocksChanges bool
+	// named are those whom it has caught signing two histories.
+	named []uint64
 	// refusal, if set, is how transfers end.
 	refusal error
 
@@ -127,9 +137,13 @@ func (w *world) configure(k *keeper, log *wal.Log) engine.NodeConfig {
 		monoMs = w.nowMs + w.nowMs*k.driftPPM/1e6
 		return startMs + monoMs + k.skewMs, monoMs
 	}
+	cfg.Forkers, cfg.ProofsStalled = k.named, func() bool { return k.storesNoProofs }
 	if k.face == nil { // twins share a seed, and so pass for one run
 		binary.BigEndian.PutUint64(cfg.Seed[:], w.rand.Uint64())
-		cfg.OnFork = func(accused uint64, _ string) { w.checkAccusation(k, accused) }
+		cfg.OnFork = func(accused uint64, _ string) {
+			k.named = append(k.named, accused)
+			w.checkAccusation(k, accused)
+		}
 	}
 	if w.trace != nil {
 		cfg.Logger = slog.New(tracer{w, k})
@@ -178,7 +192,7 @@ func (w *world) interruptWrite(k *keeper) {
 
 // replaceDisk stops a keeper, and gives it another disk.
 func (w *world) replaceDisk(k *keeper, disk *memdisk.Disk) {
-	k.process, k.disk, k.word = nil, disk, word{}
+	k.process, k.disk, k.word, k.named = nil, disk, word{}, nil
 }
 
 func (w *world) resume(k *keeper) {
@@ -248,7 +262,7 @@ func (w *world) startWriting(k *keeper) {
 		return
 	}
 	p.writing, p.unwritten = p.unwritten, nil
-	w.later(k, k.writeMs, func() {
+	w.unlessHung(k, k.writeMs, &k.diskHangs, func() {
 		writes := p.writing
 		p.writing = nil
 		if err := engine.Persist(p.log, writes); err != nil {
@@ -259,24 +273,44 @@ func (w *world) startWriting(k *keeper) {
 	})
 }
 
-func (w *world) startApplying(k *keeper) {
-	p := k.process
-	w.later(k, k.applyMs, func() {
-		task := p.unapplied[0]
-		p.unapplied = p.unapplied[1:]
-		if err := task.Run(p.machine); err != nil {
-			w.noteHalt(k, err)
-			return
-		}
-		p.Applied(task)
-		if wanted := p.machine.state.order; wanted != p.allowed {
-			p.allowed = wanted
-			_, _ = p.ChangeMembers(wanted.Members) // every order is well formed
-		}
-		if len(p.unapplied) > 0 {
-			w.startApplying(k)
+// unlessHung is later for work that waits for as long as something hangs.
+func (w *world) unlessHung(k *keeper, delayMs int64, hangs *bool, input func()) {
+	w.later(k, delayMs, func() {
+		if *hangs {
+			w.unlessHung(k, tickMs, hangs, input)
+		} else {
+			input()
 		}
 	})
+}
+
+func (w *world) startApplying(k *keeper) {
+	p := k.process
+	w.unlessHung(k, k.applyMs, &k.machineHangs, func() {
+		before := p.machine.state
+		err := p.unapplied[0].Run(p.machine)
+		switch after := p.machine.state; {
+		case err != nil:
+			w.noteHalt(k, err)
+		case after != before && after.item == "heavy":
+			w.later(k, k.heavyMs, func() { w.finishApplying(k) })
+		default:
+			w.finishApplying(k)
+		}
+	})
+}
+
+func (w *world) finishApplying(k *keeper) {
+	p := k.process
+	p.Applied(p.unapplied[0])
+	p.unapplied = p.unapplied[1:]
+	if wanted := p.machine.state.order; wanted != p.allowed && !k.blocksChanges {
+		p.allowed = wanted
+		_, _ = p.ChangeMembers(wanted.Members) // every order is well formed
+	}
+	if len(p.unapplied) > 0 {
+		w.startApplying(k)
+	}
 }
 
 func (w *world) noteHalt(k *keeper, reason error) {

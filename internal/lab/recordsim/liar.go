@@ -1,6 +1,7 @@
 package recordsim
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -54,6 +55,7 @@ const (
 	drips           habit = "drips bytes"
 	replays         habit = "replays"
 	flapsRuns       habit = "claims new runs"
+	spamsRejoins    habit = "asks to rejoin"
 	misreports      habit = "misreports in beats"
 	hidesClock      habit = "hides its clock"
 	misanswers      habit = "gives false answers"
@@ -63,7 +65,7 @@ const (
 
 var allHabits = []habit{
 	signsEverything, campaigns, showsProofs, opensFreely, offersTwoChains, offersFlaws, holdsTimeBack, counterfeits, withholdsVotes, withholdsOffers,
-	withholdsData, ignores, censors, drips, replays, flapsRuns, misreports, hidesClock, misanswers, frames, garbles,
+	withholdsData, ignores, censors, drips, replays, flapsRuns, spamsRejoins, misreports, hidesClock, misanswers, frames, garbles,
 }
 
 // habits has the victims of each.
@@ -81,17 +83,16 @@ func (h habits) String() string {
 	return strings.Join(parts, ", ")
 }
 
-func (w *world) newLiar(id uint64) {
+func (w *world) newLiar(id uint64, twins int) {
 	l := &liar{world: w, id: id, habits: habits{}}
 	w.liar = l
-	for number := range pick(w, 1, 2, 2) {
+	for number := range twins {
 		f := &face{number: number, hearsAll: true}
 		f.twin = &keeper{id: id, face: f, disk: w.foundedDisk()}
 		l.faces = append(l.faces, f)
 		l.wake(f)
 	}
 	l.straddle(everyone)
-	w.repeat(60, l.scheme)
 }
 
 func (l *liar) wake(f *face) {
@@ -278,6 +279,9 @@ func (l *liar) scheme() {
 	}
 	if len(g.all) > 0 && l.does(frames, k.id) {
 		l.tell(k.id, l.frame(g))
+	}
+	if l.does(spamsRejoins, k.id) {
+		l.tell(k.id, &engine.Submit{Item: engine.NewItem(engine.Rejoin, binary.BigEndian.AppendUint64(nil, l.rand.Uint64()))})
 	}
 	if f := pick(l.world, l.faces...); l.chance(0.1) {
 		l.propose(f.twin, l.newLie())

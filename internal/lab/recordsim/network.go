@@ -12,6 +12,8 @@ type network struct {
 	weather
 	// encodes is set if every message is encoded and decoded. That is slow, so most schedules leave it to forged ones.
 	encodes bool
+	// bindsLiar is set if partitions hold for the liar too. Otherwise it chooses whom to hear and tell.
+	bindsLiar bool
 	// divert, if set, takes messages out of the network.
 	divert func(engine.Message) bool
 }
@@ -73,9 +75,8 @@ func (w *world) send(m engine.Message) {
 	}
 }
 
-// isCut reports whether a partition stops a message. None stops the liar, who chooses whom to hear and tell.
 func (w *world) isCut(m engine.Message) bool {
-	return w.net.deaf[m.To].has(m.From) && !w.isLiar(m.From) && !w.isLiar(m.To)
+	return w.net.deaf[m.To].has(m.From) && (w.net.bindsLiar || !w.isLiar(m.From) && !w.isLiar(m.To))
 }
 
 func (w *world) deliverAfter(delayMs int64, m engine.Message) {

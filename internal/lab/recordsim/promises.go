@@ -266,26 +266,29 @@ func (w *world) checkCertificate(g *generation, about voting.Statement) {
 			return fmt.Sprintf("in generation %d, entry %d follows a closing", g.Number, head.Index)
 		})
 	}
-	for _, locked := range g.locked {
+	// Those before have been compared with each other, so the highest stand for the rest.
+	if locked, found := highest(g.locked, func(h voting.Head) bool { return !ranksBelow(head, h) }); found {
 		conflict(locked, head)
 	}
-	for _, other := range g.stored {
-		if other.View == head.View {
-			conflict(other, head)
-			conflict(head, other)
+	if other, found := highest(g.stored, func(h voting.Head) bool { return h.View == head.View && h != head }); found {
+		conflict(other, head)
+		conflict(head, other)
+	}
+}
+
+func highest(heads []voting.Head, fits func(voting.Head) bool) (best voting.Head, found bool) {
+	for _, head := range heads {
+		if fits(head) && (!found || ranksBelow(best, head)) {
+			best, found = head, true
 		}
 	}
+	return best, found
 }
 
 // checkLeaves looks for a quorum that has left for a view with locks below an earlier view's commit.
 func (w *world) checkLeaves(g *generation, view uint64) {
-	var highest voting.Head
-	for _, head := range g.locked {
-		if head.View < view && ranksBelow(highest, head) {
-			highest = head
-		}
-	}
-	w.expect(w.quorum(g, g.leavesBelow(view, highest, false)) == nil, NoHiddenLock, func() string {
-		return fmt.Sprintf("view %d of generation %d could begin below entry %d of view %d", view, g.Number, highest.Index, highest.View)
+	commit, _ := highest(g.locked, func(h voting.Head) bool { return h.View < view })
+	w.expect(w.quorum(g, g.leavesBelow(view, commit, false)) == nil, NoHiddenLock, func() string {
+		return fmt.Sprintf("view %d of generation %d could begin below entry %d of view %d", view, g.Number, commit.Index, commit.View)
 	})
 }

@@ -93,7 +93,9 @@ func (w *world) found() {
 	}
 	founders := idsUpTo(w.setting.Keepers)
 	if w.setting.Liar {
-		w.newLiar(pick(w, 1, pick(w, founders...)))
+		w.newLiar(pick(w, 1, 2, pick(w, founders...)), pick(w, 1, 2, 2))
+		w.liar.faces[0].twin.blocksChanges = w.chance(0.3)
+		w.repeat(60, w.liar.scheme)
 	}
 	for _, id := range founders {
 		if !w.isLiar(id) {
@@ -131,6 +133,7 @@ func (w *world) storm() {
 // mend ends the faults of a keeper's computer.
 func (w *world) mend(k *keeper) {
 	k.skewMs, k.writeMs, k.applyMs, k.transferMs, k.refusal = 0, min(k.writeMs, 8), 0, 0, nil
+	k.diskHangs, k.machineHangs = false, false
 	w.restart(k)
 	w.resume(k)
 }
@@ -161,6 +164,9 @@ func (w *world) lull() {
 		side |= setOf(k.id)
 	}
 	w.note("lull", side)
+	if w.liar != nil && w.chance(0.6) {
+		w.changeLies()
+	}
 	if w.chance(0.5) {
 		w.net.partition(side)
 	}

@@ -82,6 +82,9 @@ func sweep(t *testing.T, setting Setting, usual uint64) *tally {
 				if err != nil {
 					t.Errorf("-run '%s$' -replay %d: %v", t.Name(), seed, err)
 				}
+				if result.SlowestMs > progressMs/4 {
+					t.Logf("seed %d took %d s to serve", seed, result.SlowestMs/second)
+				}
 				if total.add(result, err) >= *stopAfter {
 					return
 				}

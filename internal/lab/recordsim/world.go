@@ -16,6 +16,8 @@ const (
 	// startMs is true time when a world starts.
 	startMs = 1_800_000_000_000
 	second  = 1000
+	minute  = 60 * second
+	hour    = 60 * minute
 	// maxKeepers bounds the IDs of founders and newcomers together.
 	maxKeepers = 15
 )
