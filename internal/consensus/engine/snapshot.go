@@ -258,8 +258,9 @@ func (n *Node) install(s *Snapshot) {
 	if s.At.Index <= n.committed {
 		return
 	}
-	if s.Generation.Number < n.state.Generation.Number {
-		n.halt(fmt.Errorf("%w: two keepers have entry %d in generation %d, which this one has closed before it", ErrForked, s.At.Index, s.Generation.Number))
+	isLater := !n.isFilled() || s.Generation.Number > n.state.Generation.Number
+	if !isLater && s.Generation.Root != n.state.Generation.Root {
+		n.halt(fmt.Errorf("%w: two keepers have entry %d in a generation %d that this one cannot reach", ErrForked, s.At.Index, s.Generation.Number))
 		return
 	}
 	// The entries after it may be ones that this keeper has voted for, and so must keep.
@@ -267,7 +268,6 @@ func (n *Node) install(s *Snapshot) {
 		n.commitThrough(s.At.Index)
 		return
 	}
-	isLater := !n.isFilled() || s.Generation.Number > n.state.Generation.Number
 	n.startAt(s)
 	n.pool.clear()
 	n.fetching.commit, n.fetching.base = nil, nil

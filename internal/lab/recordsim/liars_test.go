@@ -21,11 +21,10 @@ func (c *cluster) generation() *generation { return c.generationOf(c.at(2)) }
 func batch(data string) engine.Item { return engine.NewItem(engine.Batch, []byte(data)) }
 
 // forge has the liar offer some keepers a block that follows the first one's tip.
-func (c *cluster) forge(audience []uint64, stamp int64, items ...engine.Item) voting.Point {
+func (c *cluster) forge(audience []uint64, stamp int64, items ...engine.Item) {
 	s := c.at(audience[0]).State()
-	end := c.liar.offer(c.generationOf(c.at(audience[0])), s.View, s.Tip, setOf(audience...), stamp, items...)
+	c.liar.offer(c.generationOf(c.at(audience[0])), s.View, s.Tip, setOf(audience...), stamp, items...)
 	c.run(5)
-	return end
 }
 
 // lie gives the liar habits towards all.
