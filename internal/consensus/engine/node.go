@@ -191,7 +191,7 @@ func (n *Node) Output() (Output, error) {
 	}
 	out := n.out
 	if n.err != nil {
-		out = Output{Messages: slices.DeleteFunc(out.Messages, func(m Message) bool { return m.Body.kind() != kindBeat })}
+		out = Output{Messages: out.Messages}
 	}
 	n.out = Output{}
 	out.ReadsDone, out.ReadsFailed = n.reads.done, n.reads.failed
