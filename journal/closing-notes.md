@@ -44,6 +44,21 @@ The last note has the closing post's least margin: 100 ms and 1.5 times the quic
 
 Our first schedule sent notes whenever their margin was below the safe post's. After two early posts of 8 s each, both notes then went 12 s early and took the safe post's place, and the host claimed 0.798 of its work (`TestSlowEarlyPostsCostAHostNothing`). Notes now need the room that a closing post did.
 
+## What they gain by themselves: no pay
+
+`bench/crowd/crowd.py` with its defaults: 24,000 hosts work for a minute, with 8 cores for keepers, 4 for relays and 20 for hosts. These are three runs each, in turns, on 32 cores of an AMD EPYC that ran nothing else.
+
+| | before, `68597373` | with notes, `7e28e2d8` |
+| --- | --- | --- |
+| pay lost, % | 3.03, 1.85, 0.96 | 2.17, 1.87, 2.54 |
+| of that, by lost raises | 1.59, 1.12, 0.37 | 1.46, 1.18, 1.73 |
+| the worst host, % | 15.6, 6.9, 6.4 | 8.6, 10.0, 9.6 |
+| `seal_at` to the freeze, s | 0.74, 0.47, 0.81 | 1.08, 1.14, 1.02 |
+| `seal_at` to final, p99, s | 8.3, 7.2, 6.8 | 7.4, 6.6, 7.6 |
+| relays' CPU a host, ms | 7.4, 5.8, 5.8 | 6.2, 6.1, 6.3 |
+
+The median is worse, though within the earlier range. In this crowd the queue is at the relays, which have 167 µs a host in each second, and a note stands in it behind polls and second opinions. Notes remove the keepers' queue and a faulty keeper as causes, and not that one.
+
 ## What it costs
 
 - **Notes are in memory until `seal_at`.** If the keepers that hold them all crash in the last moments, the seal moves, and a running host posts again. One that is down too keeps its safe post, where a closing post would have been on disk.
