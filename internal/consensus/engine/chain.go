@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/voting"
 	"kestrelgrid.example/assay/internal/support/canon"
 )
@@ -36,15 +35,6 @@ func (i Item) Link(stamp int64, endsBlock bool) Link {
 	return Link{Kind: i.Kind, Size: uint64(len(i.Data)), Item: i.digest, Stamp: stamp, EndsBlock: endsBlock}
 }
 
-func (c *coder) item(i *Item) {
-	codeByte(c, &i.Kind, Batch, Closing)
-	c.bytes(&i.Data, consensus.MaxProposal)
-	c.require(len(i.Data) > 0)
-	if c.reading {
-		*i = NewItem(i.Kind, i.Data)
-	}
-}
-
 // Link is an entry without its data.
 type Link struct {
 	Kind      ItemKind
@@ -56,19 +46,13 @@ type Link struct {
 
 // After returns the point of the link's entry, given the one before.
 func (l Link) After(parent voting.Point) voting.Point {
+	var ends uint64
+	if l.EndsBlock {
+		ends = 1
+	}
 	frame := canon.New("record-entry").Uint(parent.Index).Bytes(parent.Hash[:])
-	c := coder{data: frame}
-	c.link(&l)
-	return voting.Point{Index: parent.Index + 1, Hash: voting.Digest(canon.Frame(c.data).Sum())}
-}
-
-func (c *coder) link(l *Link) {
-	codeByte(c, &l.Kind, Batch, Closing)
-	c.uints(&l.Size)
-	c.fixed(l.Item[:])
-	c.ints(&l.Stamp)
-	c.flags(&l.EndsBlock)
-	c.require(0 < l.Size && l.Size <= consensus.MaxProposal)
+	frame = frame.Uint(uint64(l.Kind)).Uint(l.Size).Bytes(l.Item[:]).Uint(uint64(l.Stamp)).Uint(ends)
+	return voting.Point{Index: parent.Index + 1, Hash: voting.Digest(frame.Sum())}
 }
 
 // cost is about what the entry takes on a disk.

@@ -43,19 +43,14 @@ type closings struct {
 	dueSince moment
 }
 
-// EncodeClosing returns the data of a closing entry.
-func EncodeClosing(roster []uint64, leader uint64) []byte {
-	next := voting.Generation{Roster: roster, Leader: leader}
-	return encode(codeClosing(&next))
+// closing is the data of a closing entry.
+type closing struct {
+	Roster []uint64
+	Leader uint64
 }
 
-func codeClosing(next *voting.Generation) func(*coder) {
-	return func(c *coder) {
-		c.keepers(&next.Roster)
-		c.uints(&next.Leader)
-		c.require(checkRoster(next.Roster) == nil && next.Has(next.Leader))
-	}
-}
+// EncodeClosing returns the data of a closing entry.
+func EncodeClosing(roster []uint64, leader uint64) []byte { return encode(&closing{roster, leader}) }
 
 // Vouch tells the node, on an operator's word, that its disk is the one it last wrote to. The keeper is then sure until it stops.
 func (n *Node) Vouch() error {
@@ -71,7 +66,7 @@ func (n *Node) Vouch() error {
 func (n *Node) askToRejoin() {
 	c := &n.closings
 	if c.rejoin.Data == nil {
-		c.rejoin = NewItem(Rejoin, encode(func(c *coder) { c.uints(&n.self.run) }))
+		c.rejoin = NewItem(Rejoin, encode(&n.self.run))
 	}
 	if !c.hasRejoined && n.hearsQuorum() {
 		_ = n.submit(c.rejoin) // a pool that is full gets it at a later tick
@@ -99,10 +94,10 @@ func (n *Node) persistGeneration(w Write) {
 	n.persist(w)
 }
 
-func (n *Node) becomeCurrent(closing uint64) {
+func (n *Node) becomeCurrent(commit uint64) {
 	if n.self.standing < Current {
-		n.self.standing, n.closings.caughtUpAt, n.beatsDue = Current, closing, true
-		n.cfg.Logger.Info("caught up", "commit", closing)
+		n.self.standing, n.closings.caughtUpAt, n.beatsDue = Current, commit, true
+		n.cfg.Logger.Info("caught up", "commit", commit)
 	}
 }
 
@@ -181,37 +176,37 @@ func (n *Node) mayClose(o *offer) bool {
 		return true
 	}
 	item, _ := n.findItem(last.Item)
-	var next voting.Generation
-	if decode(item.Data, codeClosing(&next)) != nil || next.Leader != o.Vote.Keeper && next.Has(o.Vote.Keeper) {
+	var next closing
+	if decode(item.Data, &next) != nil || next.Leader != o.Vote.Keeper && slices.Contains(next.Roster, o.Vote.Keeper) {
 		return false
 	}
 	return slices.Equal(next.Roster, n.roster()) || slices.Equal(next.Roster, n.wantedRoster()) // guard: closing-names-roster
 }
 
 // noteClosed ends the last era, and adds the one that a closing entry names.
-func (n *Node) noteClosed(closing voting.Point, data []byte, commit voting.Certificate) {
+func (n *Node) noteClosed(at voting.Point, data []byte, commit voting.Certificate) {
 	last := &n.eras[len(n.eras)-1]
 	last.closedBy = commit
-	next := voting.Generation{Number: last.Number + 1, Root: closing}
-	if err := decode(data, codeClosing(&next)); err != nil {
-		n.halt(fmt.Errorf("closing entry %d: %w", closing.Index, err))
+	var next closing
+	if err := decode(data, &next); err != nil {
+		n.halt(fmt.Errorf("closing entry %d: %w", at.Index, err))
 	}
-	n.eras = append(n.eras, era{Generation: next})
+	n.eras = append(n.eras, era{Generation: voting.Generation{Number: last.Number + 1, Root: at, Roster: next.Roster, Leader: next.Leader}})
 }
 
 // closeGeneration follows the commit of a closing entry. It writes the entry again with that commit, for keepers that come later.
 func (n *Node) closeGeneration() {
-	old, closing := n.state, *n.chain.at(n.committed)
+	old, end := n.state, *n.chain.at(n.committed)
 	data := n.dataAt(n.committed)
-	n.noteClosed(closing.point, data, old.Commit)
+	n.noteClosed(end.point, data, old.Commit)
 	if n.err != nil {
 		return
 	}
 	next := n.eras[len(n.eras)-1].Generation
 	n.state = voting.Start(next)
 	n.enterGeneration()
-	n.chain.put(closing.step, n.writes+1, data)
-	entry := storedEntry{kind: Closing, stamp: closing.Stamp, endsBlock: true, data: data, closedBy: old.Commit}
+	n.chain.put(end.step, n.writes+1, data)
+	entry := storedEntry{Kind: Closing, Stamp: end.Stamp, EndsBlock: true, Data: data, ClosedBy: old.Commit}
 	n.persistGeneration(Write{first: n.committed, entries: []storedEntry{entry}})
 	// A leader that was replaced while its closing was under way must not come back by it.
 	if last := old.Generation.LeaderOf(old.CommitHead().View); last != next.Leader && next.Has(last) { // guard: closing-restores-no-leader

@@ -303,7 +303,7 @@ func TestAKeeperThatRejoinsWithoutEndCostsNoLeader(t *testing.T) {
 	leader, liar := c.leader(), c.farKeeper()
 	first := leader.state.Generation.Number
 	for run := range uint64(2000) {
-		body := &Submit{Item: NewItem(Rejoin, encode(func(c *coder) { c.uints(&run) }))}
+		body := &Submit{Item: NewItem(Rejoin, encode(&run))}
 		for _, k := range c.up() {
 			c.send(Message{From: liar.id, To: k.id, Run: liar.self.run, Standing: Current, Body: body})
 		}

@@ -24,7 +24,7 @@ func (n *Node) convictIfContradicts(a, b voting.Checked) {
 	proof, g := &Proof{a.Vote(), b.Vote()}, n.state.Generation
 	n.broadcast(proof)
 	text := fmt.Sprintf("in view %d of generation %d, keeper %d signed two chains at entry %d; the generation is %x and the votes are %x",
-		proof.First.View, g.Number, culprit.id, proof.First.Block.Index, encode(func(c *coder) { c.generation(&g) }), encode(proof.code))
+		proof.First.View, g.Number, culprit.id, proof.First.Block.Index, encode(&g), encode(proof))
 	n.cfg.Logger.Error("a keeper has signed two histories; replace it", "keeper", culprit.id, "proof", text)
 	if n.cfg.OnFork != nil {
 		n.cfg.OnFork(culprit.id, text)

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus/pace"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
@@ -36,69 +39,31 @@ type Message struct {
 	Body Body
 }
 
-// Body is a pointer to one of this file's types.
-type Body interface {
-	kind() byte
-	code(*coder)
+// Body is a pointer to one of the types in bodies.
+type Body any
+
+// bodies has the types of message. A message's kind is its place here, from 1.
+var bodies = []reflect.Type{
+	reflect.TypeFor[Beat](), reflect.TypeFor[Votes](), reflect.TypeFor[Offer](), reflect.TypeFor[Submit](),
+	reflect.TypeFor[Remind](), reflect.TypeFor[Ask](), reflect.TypeFor[Answer](), reflect.TypeFor[Snapshot](),
+	reflect.TypeFor[Inquiry](), reflect.TypeFor[Extent](), reflect.TypeFor[Proof](), reflect.TypeFor[Probe](),
 }
 
-const (
-	kindBeat = iota + 1
-	kindVotes
-	kindOffer
-	kindSubmit
-	kindRemind
-	kindAsk
-	kindAnswer
-	kindSnapshot
-	kindInquiry
-	kindExtent
-	kindProof
-	kindProbe
-)
-
-var newBody = [...]func() Body{
-	kindBeat:     func() Body { return new(Beat) },
-	kindVotes:    func() Body { return new(Votes) },
-	kindOffer:    func() Body { return new(Offer) },
-	kindSubmit:   func() Body { return new(Submit) },
-	kindRemind:   func() Body { return new(Remind) },
-	kindAsk:      func() Body { return new(Ask) },
-	kindAnswer:   func() Body { return new(Answer) },
-	kindSnapshot: func() Body { return new(Snapshot) },
-	kindInquiry:  func() Body { return new(Inquiry) },
-	kindExtent:   func() Body { return new(Extent) },
-	kindProof:    func() Body { return new(Proof) },
-	kindProbe:    func() Body { return new(Probe) },
-}
-
-func (m *Message) code(c *coder) {
-	c.format(messageFormat)
-	c.uints(&m.Run)
-	codeByte(c, &m.Standing, Empty, Current)
-	var kind byte
-	if !c.reading {
-		kind = m.Body.kind()
-	}
-	codeByte(c, &kind, kindBeat, kindProbe)
-	c.require(m.Run != 0)
-	if c.failed {
-		return
-	}
-	if c.reading {
-		m.Body = newBody[kind]()
-	}
-	m.Body.code(c)
-}
+func kindOf(body Body) byte { return byte(slices.Index(bodies, reflect.TypeOf(body).Elem()) + 1) }
 
 // Encode returns the message as DecodeMessage takes it.
-func (m Message) Encode() []byte { return encode(m.code) }
+func (m Message) Encode() []byte {
+	return encode(&[2]byte{messageFormat, kindOf(m.Body)}, &m.Run, &m.Standing, m.Body)
+}
 
 // DecodeMessage checks a message's shape and hashes its items. The result refers to data, which must not be modified afterwards.
 func DecodeMessage(from, to uint64, data []byte) (Message, error) {
-	m := Message{From: from, To: to}
-	if err := decode(data, m.code); err != nil {
-		return Message{}, fmt.Errorf("a message of %d bytes: %w", len(data), err)
+	if len(data) < 2 || data[0] != messageFormat || data[1] == 0 || int(data[1]) > len(bodies) {
+		return Message{}, errors.New("a message has an unknown format")
+	}
+	m := Message{From: from, To: to, Body: reflect.New(bodies[data[1]-1]).Interface()}
+	if decode(data[2:], &m.Run, &m.Standing, m.Body) != nil || m.Run == 0 || m.Standing > Current {
+		return Message{}, fmt.Errorf("a message of %d bytes: %w", len(data), errMalformed)
 	}
 	if s, is := m.Body.(*Snapshot); is {
 		s.hash = s.Hash()
@@ -161,40 +126,10 @@ type Beat struct {
 	BaseProof voting.Certificate
 }
 
-func (*Beat) kind() byte { return kindBeat }
-
-func (b *Beat) code(c *coder) {
-	t, p := &b.Time, &b.Pace
-	c.uints(&b.For)
-	c.ints(&t.WallMs, &t.RecordMs, &t.SentMs, &t.EchoMs, &t.CeilingMs, &t.Count.Ms)
-	c.uints(&t.Count.Term, &p.Applied)
-	c.ints(&p.LostMs, &p.WriteTicks)
-	c.flags(&t.Clockless, &t.Count.Ahead, &p.Lagging, &p.CutOff, &p.NoProofs, &p.Receives, &b.Begun, &b.Resigns)
-	c.keepers(&b.Runs)
-	c.uints(&b.Generation, &b.View, &b.Offered, &b.Base, &b.Committed)
-	c.head(&b.Lock)
-	c.head(&b.Commit)
-	c.point(&b.Shared)
-	b.Seal.code(c)
-	codeList(c, &b.Votes, maxBeatVotes, c.vote)
-	codeVotes(c, &b.Warrant)
-	codeVotes(c, &b.LockProof)
-	codeVotes(c, &b.CommitProof)
-	codeVotes(c, &b.Leaves)
-	codeVotes(c, &b.BaseProof)
-}
-
 // Votes are the sender's latest of both rounds.
 type Votes struct {
 	Generation uint64
 	Votes      []voting.Vote
-}
-
-func (*Votes) kind() byte { return kindVotes }
-
-func (v *Votes) code(c *coder) {
-	c.uints(&v.Generation)
-	codeList(c, &v.Votes, maxBeatVotes, c.vote)
 }
 
 // Offer is a leader's next block. It names the batches, which their keepers have sent to all.
@@ -206,26 +141,10 @@ type Offer struct {
 	Closing []byte
 }
 
-func (*Offer) kind() byte { return kindOffer }
-
-func (o *Offer) code(c *coder) {
-	c.vote(&o.Vote)
-	c.point(&o.Parent)
-	codeList(c, &o.Links, maxBlockLinks, c.link)
-	c.bytes(&o.Closing, maxClosingBytes)
-}
-
 // Submit asks for an item to be logged, unless it has been after the index After.
 type Submit struct {
 	Item  Item
 	After uint64
-}
-
-func (*Submit) kind() byte { return kindSubmit }
-
-func (s *Submit) code(c *coder) {
-	c.item(&s.Item)
-	c.uints(&s.After)
 }
 
 // Remind names items that wait, and are not in the log after the index After. The reply is Lacking, and names those to submit.
@@ -233,14 +152,6 @@ type Remind struct {
 	Items   []voting.Digest
 	After   uint64
 	Lacking bool
-}
-
-func (*Remind) kind() byte { return kindRemind }
-
-func (r *Remind) code(c *coder) {
-	c.digests(&r.Items)
-	c.uints(&r.After)
-	c.flags(&r.Lacking)
 }
 
 // Ask wants the receiver's snapshot; or else some items; or else the links after the index After that end at Through.
@@ -252,15 +163,6 @@ type Ask struct {
 	Through  voting.Point
 }
 
-func (*Ask) kind() byte { return kindAsk }
-
-func (a *Ask) code(c *coder) {
-	c.uints(&a.Number, &a.After)
-	c.flags(&a.Snapshot)
-	c.digests(&a.Items)
-	c.point(&a.Through)
-}
-
 // Answer has what its sender holds of that which an Ask wanted. Links follow Parent.
 type Answer struct {
 	Number uint64
@@ -269,21 +171,8 @@ type Answer struct {
 	Links  []Link
 }
 
-func (*Answer) kind() byte { return kindAnswer }
-
-func (a *Answer) code(c *coder) {
-	c.uints(&a.Number)
-	codeList(c, &a.Items, maxAskedItems, c.item)
-	c.point(&a.Parent)
-	codeList(c, &a.Links, maxAnswerLinks, c.link)
-}
-
 // Inquiry asks for the receiver's lock, for a round of reads.
 type Inquiry struct{ Round uint64 }
-
-func (*Inquiry) kind() byte { return kindInquiry }
-
-func (i *Inquiry) code(c *coder) { c.uints(&i.Round) }
 
 // Extent answers the Inquiry of the run For.
 type Extent struct {
@@ -291,26 +180,8 @@ type Extent struct {
 	Lock                   voting.Head
 }
 
-func (*Extent) kind() byte { return kindExtent }
-
-func (e *Extent) code(c *coder) {
-	c.uints(&e.For, &e.Round, &e.Generation)
-	c.head(&e.Lock)
-}
-
 // Proof is two votes of one keeper that contradict each other.
 type Proof struct{ First, Second voting.Vote }
 
-func (*Proof) kind() byte { return kindProof }
-
-func (p *Proof) code(c *coder) {
-	c.vote(&p.First)
-	c.vote(&p.Second)
-}
-
 // Probe shows that the bulk lane carries large packets.
-type Probe struct{}
-
-func (*Probe) kind() byte { return kindProbe }
-
-func (*Probe) code(c *coder) { c.fixed(make([]byte, pace.ProbeBytes)) }
+type Probe struct{ Padding [pace.ProbeBytes]byte }

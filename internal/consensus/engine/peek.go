@@ -15,7 +15,7 @@ func Wrote(snapshot []byte) bool { return len(snapshot) > 0 && snapshot[0] == fo
 // StateOf returns the Machine's state in a stored snapshot.
 func StateOf(snapshot []byte) ([]byte, error) {
 	var s Snapshot
-	err := decode(snapshot, s.code)
+	err := decodeAs(formatSnapshot, snapshot, &s)
 	return s.State, err
 }
 
@@ -23,10 +23,10 @@ func StateOf(snapshot []byte) ([]byte, error) {
 func Peek(log *wal.Log) (*consensus.Peeked, error) {
 	var stored meta
 	state, err := StateOf(log.SnapshotData())
-	err = errors.Join(err, decode(log.Meta(), stored.code))
-	s := &stored.state
+	err = errors.Join(err, decodeAs(formatMeta, log.Meta(), &stored))
+	s := &stored.State
 	last, _ := log.LastIndex() // it cannot fail
-	p := &consensus.Peeked{State: state, Commit: stored.committed, LastIndex: last, LastTerm: termOf(s), Closer: log}
+	p := &consensus.Peeked{State: state, Commit: stored.Committed, LastIndex: last, LastTerm: termOf(s), Closer: log}
 	p.Entries = func(from, to uint64) iter.Seq2[consensus.Entry, error] { return Entries(log, from, to) }
 	// The disk holds a lock of the first round, and one of that very view is on the chain of every commit up to then.
 	p.CommitKnowing = func(term, commit uint64) uint64 {

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus"
@@ -37,17 +36,6 @@ type Snapshot struct {
 	hash voting.Digest
 }
 
-func (*Snapshot) kind() byte { return kindSnapshot }
-
-func (s *Snapshot) code(c *coder) {
-	c.format(formatSnapshot)
-	c.point(&s.At)
-	c.ints(&s.Stamp)
-	c.generation(&s.Generation)
-	codeList(c, &s.Seals, consensus.MaxMembers, func(seal *Seal) { seal.code(c) })
-	c.bytes(&s.State, math.MaxInt32)
-}
-
 // Hash is what a seal signs. It covers all but the seals.
 func (s *Snapshot) Hash() voting.Digest {
 	frame := canon.New("record-snapshot").Uint(s.At.Index).Bytes(s.At.Hash[:]).Uint(uint64(s.Stamp))
@@ -59,12 +47,6 @@ type Seal struct {
 	Keeper    uint64
 	Hash      voting.Digest
 	Signature [ed25519.SignatureSize]byte
-}
-
-func (s *Seal) code(c *coder) {
-	c.uints(&s.Keeper)
-	c.fixed(s.Hash[:])
-	c.fixed(s.Signature[:])
 }
 
 type snapshots struct {

@@ -20,47 +20,35 @@ const (
 	formatMeta     = 9
 )
 
+func encodeAs(format byte, value any) []byte { return encode(&format, value) }
+
+func decodeAs(format byte, data []byte, value any) error {
+	if len(data) == 0 || data[0] != format {
+		return errors.New("it has an unknown format")
+	}
+	return decode(data[1:], value)
+}
+
 // pageBytes is how much of the log is read at once.
 const pageBytes = 4 << 20
 
 // storedEntry is an entry on the disk.
 type storedEntry struct {
-	kind      ItemKind
-	stamp     int64
-	endsBlock bool
-	data      []byte
-	// closedBy is the commit of a closing entry. The entry is written again when that is known.
-	closedBy voting.Certificate
-}
-
-func (e *storedEntry) code(c *coder) {
-	c.format(formatEntry)
-	codeByte(c, &e.kind, Batch, Closing)
-	c.ints(&e.stamp)
-	c.flags(&e.endsBlock)
-	codeVotes(c, &e.closedBy)
-	c.bytes(&e.data, consensus.MaxProposal)
+	Kind      ItemKind
+	Stamp     int64
+	EndsBlock bool
+	Data      []byte
+	// ClosedBy is the commit of a closing entry. The entry is written again when that is known.
+	ClosedBy voting.Certificate
 }
 
 // meta is what a keeper must remember beside its entries. They are stored together or not at all.
 type meta struct {
-	// whole is set once the disk has held the whole record. One that is being refilled lacks it, however often it restarts.
-	whole bool
-	// committed may lag. It is learnt again.
-	committed uint64
-	state     voting.State
-}
-
-func (m *meta) code(c *coder) {
-	s := &m.state
-	c.format(formatMeta)
-	c.flags(&m.whole, &s.Begun)
-	c.uints(&m.committed, &s.View)
-	c.generation(&s.Generation)
-	c.point(&s.Tip)
-	codeVotes(c, &s.Warrant)
-	codeVotes(c, &s.Lock)
-	codeVotes(c, &s.Commit)
+	// Whole is set once the disk has held the whole record. One that is being refilled lacks it, however often it restarts.
+	Whole bool
+	// Committed may lag. It is learnt again.
+	Committed uint64
+	State     voting.State
 }
 
 // Origin is where generation 0 begins. All keepers of a record must have the same.
@@ -95,7 +83,7 @@ func Found(log *wal.Log, origin Origin) error {
 	hash := canon.New("record-origin").Bytes(origin.Hash[:]).Uint(uint64(origin.Stamp)).SumAfter(origin.State)
 	g := voting.Generation{Root: voting.Point{Index: origin.Index, Hash: hash}, Roster: roster, Leader: roster[0]}
 	first := &Snapshot{At: g.Root, Stamp: origin.Stamp, Generation: g, State: origin.State}
-	return Persist(log, []Write{{meta: meta{whole: true, committed: origin.Index, state: voting.Start(g)}, install: first}})
+	return Persist(log, []Write{{meta: meta{Whole: true, Committed: origin.Index, State: voting.Start(g)}, install: first}})
 }
 
 // checkRoster takes a sorted list.
@@ -146,23 +134,23 @@ func Persist(log *wal.Log, writes []Write) error {
 }
 
 func (w Write) store(log *wal.Log) error {
-	blob := encode(w.meta.code)
+	blob := encodeAs(formatMeta, &w.meta)
 	if w.install != nil {
-		return log.Restart(w.install.At.Index, encode(w.install.code), blob)
+		return log.Restart(w.install.At.Index, encodeAs(formatSnapshot, w.install), blob)
 	}
 	data := make([][]byte, len(w.entries))
 	for i := range w.entries {
-		data[i] = encode(w.entries[i].code)
+		data[i] = encodeAs(formatEntry, &w.entries[i])
 	}
 	if err := log.Write(w.first, data, blob); err != nil || w.compact == nil {
 		return err
 	}
-	return log.Discard(w.compact.At.Index, encode(w.compact.code), w.through)
+	return log.Discard(w.compact.At.Index, encodeAs(formatSnapshot, w.compact), w.through)
 }
 
 func readSnapshot(log *wal.Log) (*Snapshot, error) {
 	s := new(Snapshot)
-	if err := decode(log.SnapshotData(), s.code); err != nil {
+	if err := decodeAs(formatSnapshot, log.SnapshotData(), s); err != nil {
 		return nil, fmt.Errorf("the log's snapshot: %w", err)
 	}
 	return s, nil
@@ -177,7 +165,7 @@ func readEntries(log *wal.Log, from, to uint64, visit func(index uint64, e store
 		}
 		for _, raw := range page {
 			var e storedEntry
-			if err := decode(raw, e.code); err != nil {
+			if err := decodeAs(formatEntry, raw, &e); err != nil {
 				return fmt.Errorf("entry %d: %w", next, err)
 			}
 			if !visit(next, e) {
@@ -195,7 +183,7 @@ func Entries(log *wal.Log, from, to uint64) iter.Seq2[consensus.Entry, error] {
 	const firstEntry = 2 // a new record's origin is 1
 	return func(yield func(consensus.Entry, error) bool) {
 		err := readEntries(log, max(from, firstEntry), to, func(index uint64, e storedEntry) bool {
-			return e.kind != Batch || yield(consensus.Entry{Index: index, Stamp: e.stamp, Data: e.data, EndsBlock: e.endsBlock}, nil)
+			return e.Kind != Batch || yield(consensus.Entry{Index: index, Stamp: e.Stamp, Data: e.Data, EndsBlock: e.EndsBlock}, nil)
 		})
 		if err != nil {
 			yield(consensus.Entry{}, err)
@@ -207,7 +195,7 @@ func Entries(log *wal.Log, from, to uint64) iter.Seq2[consensus.Entry, error] {
 func (n *Node) load() error {
 	log := n.cfg.Log
 	var stored meta
-	if err := decode(log.Meta(), stored.code); err != nil {
+	if err := decodeAs(formatMeta, log.Meta(), &stored); err != nil {
 		return fmt.Errorf("the log's record of votes: %w", err)
 	}
 	snapshot, err := readSnapshot(log)
@@ -216,18 +204,18 @@ func (n *Node) load() error {
 	}
 	n.startAt(snapshot)
 	n.queueTask(Task{index: snapshot.At.Index, state: snapshot.State})
-	n.state = stored.state // guard: remember-votes
-	n.whole, n.committed, n.storedCommitted = stored.whole, stored.committed, stored.committed
-	if stored.whole { // guard: empty-until-whole
+	n.state = stored.State // guard: remember-votes
+	n.whole, n.committed, n.storedCommitted = stored.Whole, stored.Committed, stored.Committed
+	if stored.Whole { // guard: empty-until-whole
 		n.self.standing = Restarted // guard: unsure-after-start
 	}
 	last, _ := log.LastIndex() // it cannot fail
 	err = readEntries(log, snapshot.At.Index+1, last, func(_ uint64, e storedEntry) bool {
-		link := NewItem(e.kind, e.data).Link(e.stamp, e.endsBlock)
+		link := NewItem(e.Kind, e.Data).Link(e.Stamp, e.EndsBlock)
 		point := link.After(n.chain.last().point)
 		n.chain.put(step{link, point}, 0, nil)
-		if len(e.closedBy) > 0 {
-			n.noteClosed(point, e.data, e.closedBy)
+		if len(e.ClosedBy) > 0 {
+			n.noteClosed(point, e.Data, e.ClosedBy)
 		}
 		return n.err == nil
 	})
@@ -250,7 +238,7 @@ func (n *Node) diskEnd() consensus.DiskEnd {
 func (n *Node) persist(w Write) {
 	n.writes++
 	w.number, w.end = n.writes, n.diskEnd()
-	w.meta = meta{whole: n.whole, committed: n.committed, state: n.state}
+	w.meta = meta{Whole: n.whole, Committed: n.committed, State: n.state}
 	n.storedCommitted = n.committed
 	n.unwrittenBytes += w.bytes()
 	n.pace.BeginWrite()
@@ -259,7 +247,7 @@ func (n *Node) persist(w Write) {
 
 func (w Write) bytes() (total int) {
 	for _, e := range w.entries {
-		total += len(e.data)
+		total += len(e.Data)
 	}
 	return total
 }
@@ -274,10 +262,10 @@ func (n *Node) store(s stretch) {
 	w := Write{first: s.parent.Index + 1}
 	for _, st := range s.steps {
 		item, _ := n.findItem(st.Item)
-		w.entries = append(w.entries, storedEntry{kind: st.Kind, stamp: st.Stamp, endsBlock: st.EndsBlock, data: item.Data})
+		w.entries = append(w.entries, storedEntry{Kind: st.Kind, Stamp: st.Stamp, EndsBlock: st.EndsBlock, Data: item.Data})
 	}
 	for i, st := range s.steps {
-		n.chain.put(st, n.writes+1, w.entries[i].data)
+		n.chain.put(st, n.writes+1, w.entries[i].Data)
 		n.fetching.release(st.Item)
 	}
 	n.persist(w)
@@ -298,14 +286,14 @@ func (n *Node) Written(writes []Write) {
 			n.queueTask(Task{index: w.install.At.Index, state: w.install.State})
 		}
 		if w.rejoins {
-			n.becomeCurrent(w.meta.committed)
+			n.becomeCurrent(w.meta.Committed)
 		}
 		// A disk that may be old catches up without a quorum. The operator who is to vouch for it must still see where it ended.
 		if n.self.standing != Restarted {
 			n.disk = w.end
 		}
-		if w.meta.state.Generation.Number == n.state.Generation.Number {
-			n.owed = w.meta.state.Owed() // guard: sign-what-is-durable
+		if w.meta.State.Generation.Number == n.state.Generation.Number {
+			n.owed = w.meta.State.Owed() // guard: sign-what-is-durable
 			n.castVotes()
 		}
 	}
@@ -318,7 +306,7 @@ func (n *Node) dataAt(index uint64) []byte {
 		return data
 	}
 	n.halt(readEntries(n.cfg.Log, index, index, func(_ uint64, e storedEntry) bool {
-		data = e.data
+		data = e.Data
 		return true
 	}))
 	return data
