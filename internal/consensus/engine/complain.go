@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 
-	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/voting"
 )
 
@@ -115,7 +114,7 @@ func (n *Node) halveTimeouts() {
 	if p.doublings == 0 {
 		return
 	}
-	if n.isOverdueAt(p.doublings-1, p.unsettled, commitTicks) || n.isCensoredAt(p.doublings-1, consensus.MaxProposal) {
+	if n.isOverdueAt(p.doublings-1, p.unsettled, commitTicks) || n.isCensoredAt(p.doublings-1) {
 		p.neededTick = n.ticks
 	}
 	works := n.state.CommitHead().View == n.state.View && n.view.grievance == ""
@@ -235,7 +234,7 @@ func (n *Node) findGrievance() string {
 		return v.refusal
 	case n.isOverdue(n.patience.unsettled, commitTicks): // guard: complain-of-stall
 		return "it commits nothing"
-	case n.isCensored(consensus.MaxProposal): // guard: complain-of-omission
+	case n.isCensoredAt(n.patience.doublings): // guard: complain-of-omission
 		return "it leaves a proposal out"
 	case n.isOverdue(n.closings.dueSince, changeTicks): // guard: complain-of-no-change
 		return "it does not change the keepers"
@@ -246,7 +245,10 @@ func (n *Node) findGrievance() string {
 // isToBlame reports whether the leader does what no bad link, disk or clock explains.
 func (n *Node) isToBlame(leader *link) bool {
 	v := &n.view
-	isPlain := n.isCensored(maxUrgentItemBytes) || v.grievance != "" && v.grievance == v.refusal
+	isPassedOver := func(p *pending) bool {
+		return p.reminded != nil && len(p.Data) <= maxUrgentItemBytes && max(p.reminded.tick, v.enteredTick)+second < v.committedTick
+	}
+	isPlain := n.self.standing == Current && slices.ContainsFunc(n.pool.items, isPassedOver) || v.grievance != "" && v.grievance == v.refusal
 	return isPlain && leader != n.self && n.isFitToLead(leader) && n.ticks-leader.hitchTick > steadyTicks
 }
 

@@ -316,3 +316,26 @@ func TestAKeeperThatRejoinsWithoutEndCostsNoLeader(t *testing.T) {
 		t.Errorf("%d generations were closed in 24 s", closed)
 	}
 }
+
+// The attacker has the key of a keeper that was replaced long ago, and now one of the roster's too.
+func TestASealOfAFormerKeeperCountsForNothing(t *testing.T) {
+	const former = 9
+	c := started(t, 6)
+	c.commit(c.at(1), 500)
+	c.compact()
+	c.crash(6)
+	c.at(6).disk.Wipe()
+	sent := false
+	c.filter = func(m *Message) bool {
+		if s, is := m.Body.(*Snapshot); is && !sent {
+			s.State, s.Seals, sent = []byte("false"), nil, true
+			for _, id := range []uint64{m.From, former} {
+				s.Seals = append(s.Seals, Seal{id, s.Hash(), [64]byte(keys(id).Sign(new(s.Hash())[:]))})
+			}
+		}
+		return true
+	}
+	c.start(6)
+	c.settle()
+	c.checkSame()
+}

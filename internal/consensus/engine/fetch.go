@@ -172,7 +172,7 @@ func (n *Node) commitThrough(index uint64) {
 		n.noteRejoin(m.Link)
 	}
 	n.pool.sweep()
-	n.fetching.committedTick = n.ticks
+	n.fetching.committedTick, n.view.committedTick = n.ticks, n.ticks
 	if n.chain.at(index).Kind == Closing {
 		n.closeGeneration()
 	}

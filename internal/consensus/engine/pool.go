@@ -259,17 +259,15 @@ func (n *Node) takeRemind(from *link, m *Remind) {
 	}
 }
 
-// isCensored reports whether an item of up to some size is still not committed long after the leader was reminded of it.
-func (n *Node) isCensored(size int) bool { return n.isCensoredAt(n.patience.doublings, size) }
-
-func (n *Node) isCensoredAt(doublings uint, size int) bool {
+// isCensoredAt reports whether an item is still not committed long after the leader was reminded of it, with timeouts doubled so often.
+func (n *Node) isCensoredAt(doublings uint) bool {
 	return slices.ContainsFunc(n.pool.items, func(p *pending) bool {
 		ticks := omittedTicks
 		if p.Kind == Rejoin {
 			ticks += closingTicks // guard: rejoin-waits-its-turn
 		}
 		needsTime := p.Kind == Batch && !n.time.Agreed() // no other leader could stamp it either
-		return p.reminded != nil && len(p.Data) <= size && !needsTime && n.isOverdueAt(doublings, *p.reminded, ticks)
+		return p.reminded != nil && !needsTime && n.isOverdueAt(doublings, *p.reminded, ticks)
 	})
 }
 

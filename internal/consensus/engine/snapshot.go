@@ -75,11 +75,16 @@ func (n *Node) sealSnapshot(s *Snapshot) {
 }
 
 // findSeals returns up to two keepers' seals of a hash, from those given and from the beats.
+// Only keepers that may still take part count, since the key of one that was replaced may be anybody's.
 func (n *Node) findSeals(hash voting.Digest, given ...Seal) (seals []Seal) {
 	for _, l := range n.links {
 		given = append(slices.Clip(given), l.beat.Seal)
 	}
+	signers := append(n.peers(), n.self)
 	for _, s := range given {
+		if !slices.ContainsFunc(signers, func(l *link) bool { return l.id == s.Keeper }) { // guard: seal-is-a-members
+			continue
+		}
 		isNew := len(seals) == 0 || len(seals) == 1 && seals[0].Keeper != s.Keeper
 		if s.Hash == hash && isNew && n.cfg.Keys.Verify(s.Keeper, hash[:], s.Signature[:]) {
 			seals = append(seals, s)

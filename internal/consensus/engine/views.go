@@ -11,7 +11,8 @@ const viewsAGeneration = 1_000_000
 
 // view is what a node knows of its current view, beyond its state.
 type view struct {
-	enteredTick int64
+	// The node entered it at enteredTick, and last committed entries in it at committedTick.
+	enteredTick, committedTick int64
 	// opening is the base on which the view has begun, or is to.
 	opening *voting.Justified
 	// waiting are the leader's offers that the node has yet to take. taken are the latest of the rest, oldest first.
