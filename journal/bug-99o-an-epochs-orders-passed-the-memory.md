@@ -37,7 +37,7 @@ It refused programs that work under version 5, such as the load of two fault cas
 
 ## Each keeper now bounds the operator's transfers
 
-A fixed bound is wrong for somebody: it refuses what a large keeper can hold, or lets a small one die. So a keeper answers `OVERLOADED` to the operator's transfers once the epoch's lines and orders take a quarter of its own `--memory`. That is 1.2 million rows at the least memory, and a program that fitted before still does, unless it came within a factor of four of the limit. The answer is not final, so the same order works after the settlement (`TestTheOperatorsTransfersWaitForTheNextEpochOnceTheyFillTheirMemory`).
+A fixed bound is wrong for somebody: it refuses what a large keeper can hold, or lets a small one die. So a keeper answers `OVERLOADED` to the operator's transfers once the epoch's lines and orders take a quarter of its own `--memory`. That is 1.2 million rows at the least memory. With them, a lone keeper's live heap had grown by 385 of its 1,024 MiB. The answer is not final, so the same order works after the settlement (`TestTheOperatorsTransfersWaitForTheNextEpochOnceTheyFillTheirMemory`).
 
 The table above rejected this, because another keeper could log the orders all the same. That holds for a thief's orders, which the rules still bound. The operator's reach a faulty keeper only as fast as the operator sends them, so it takes both that keeper and millions of rows. Keepers of unequal memory are the case that stays: the largest one decides.
 

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -13,9 +14,16 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// It measures the whole process, so it runs beside no other test.
 func TestTheOperatorsTransfersWaitForTheNextEpochOnceTheyFillTheirMemory(t *testing.T) {
 	testmode.Full(t)
-	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { config.Memory = serve.MinMemory }})
 	rows := slices.Repeat([]*pb.Transfer{{Host: c.Hosts[0].Public(), Credit: 1}}, protocol.MaxTransfers)
 	give := func(order *pb.Order) error {
@@ -26,13 +34,17 @@ func TestTheOperatorsTransfersWaitForTheNextEpochOnceTheyFillTheirMemory(t *test
 	credit := func(number int) error { return give(&pb.Order{Id: fmt.Sprint(number), Transfers: rows}) }
 
 	const fewest, most = 100, 150
-	taken, refusal := -1, error(nil)
+	taken, refusal, before := -1, error(nil), liveHeap()
 	for refusal == nil && taken < most {
 		taken++
 		refusal = credit(taken)
 	}
 	if pb.ReasonOf(refusal) != pb.Reason_REASON_OVERLOADED || taken < fewest {
 		t.Fatalf("after %d orders the answer is %v", taken, refusal)
+	}
+	// docs/limits.md gives the record, connections and samples 60% in all.
+	if grown := liveHeap() - before; grown > serve.MinMemory/2 {
+		t.Errorf("%d orders hold %d MiB of %d", taken, grown>>20, serve.MinMemory>>20)
 	}
 	if err := credit(0); err != nil {
 		t.Errorf("a repeat gets %v", err)
