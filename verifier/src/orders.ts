@@ -212,9 +212,10 @@ function tryTransfers(books: Books, order: pb.Order, mayName: boolean) {
     const { host, name, credit, debit, address } = transfer;
     const key = hex(host);
     const account = draftOf(host);
+    const { payee } = books.accounts.get(key) ?? {};
     const uncovered = address
       ? !order.alreadyPaid && debit > (dueTo(account, address) ?? -1n)
-      : earnings && debit > credit + clearOf(account);
+      : earnings && debit > credit + clearOf({ ...account, payee });
     const serves = address || (books.rules >= 6 && !earnings && !deposit);
     const withdrawn = serves ? debit - least(debit, account.earnings) : 0n;
     const cashier = account.owner.length > 0 ? draftOf(account.owner) : account;
