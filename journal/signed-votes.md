@@ -49,6 +49,10 @@ else has a reason to enter.
 that a newcomer could follow them from the genesis. With at most one liar, two seals say as much, and Raft's snapshots already had them.
 A client that is to follow only certified rosters needs more than this.
 
+**One walker encodes every struct.** A method for each type, which both wrote and read, came first, and was 200 lines longer. Protobuf would
+have needed a conversion for each type, since the rules compare statements and points as plain values. A test pins the stored formats,
+because moving a field now changes one.
+
 **Record time and the seam are shared with Raft.** The judging of lag is not: Raft's is bound up with its elections, and Raft is to be frozen.
 
 ## What it costs
@@ -78,6 +82,10 @@ Each block takes two syncs in a row, where Raft's entry took one. Nothing has be
   on omitted items. A rejoin now gets that much longer.
 - **"A leader that two keepers leave is at fault."** The status called it deposed, and the keepers' simulation failed 12 of its first 24
   schedules on that. A slow or jammed link, or a stall that has just ended, looks like an omission. Such a leader is still replaced,
-  but is named only after 3 s of prompt beats and commits.
+  but is named only after 3 s of prompt beats, and only if it has committed later blocks. With the beats alone, 2 of 240 schedules still failed.
+- **"Any two keepers' seals will do."** Keys of replaced keepers stay known, for their old certificates. So the liar of last year and that of
+  today could seal a false snapshot. Only members' seals count now.
+- **"Catching up without a quorum is a pure gain."** Certificates let an old disk catch up from one other keeper, and it then looked as
+  fresh as any. That blinded the check that `assay vouch` makes. The status now shows where the disk ended, until its keeper is sure.
 - **"A keeper that does not hear the leader has none."** A liar could then silence one sound keeper for good, though neither a batch nor
   a read needs a link to the leader.
