@@ -37,6 +37,7 @@ func TestPayoutsAreMadeExactlyOnceThroughCrashes(t *testing.T) {
 		p.wantExit("mv payouts/second.csv.taken-over payouts/second.csv && rm payouts/script-*", 0, "")
 		p.forgetDebit(1)
 	}
+	p.finish()
 
 	debits, sent := map[string]int{}, map[string]int{}
 	for _, h := range c.Hosts {
@@ -200,6 +201,13 @@ credit() { assay credit --operator-key bounce.key --earnings --force --id "${1##
 	p.wantExit("touch down; pay", 4, `the payout "2027/01/09" is not checked`)
 	p.wantExit("rm down; printf 'name,amount\\nhost-0,5\\n' >payouts/other.csv; pay", 4, "no file of `assay payouts due`")
 	p.wantExit("rm payouts/other.csv; pay", 0, "")
+	// The script has returned the first row of one of two payouts whose names end alike, and both have come back.
+	for _, name := range []string{"2027/03/01", "2027/04/01"} {
+		earned = append(earned, p.earn("earned for "+name, 1, func(int) uint64 { return 100 })...)
+		p.wantExit("set -e; n="+name+"; take $n; bank $n 1 returned; mark $n 1", 0, "")
+	}
+	p.wantExit("credit 2027/03/01 1; pay --min 999", 4, "whose name ends alike")
+	p.wantExit("k=$(key 2027/03/01 1); pay --return-to 2027/03/01-$k= --return-to 2027/04/01-$k=$k", 0, "Sent 200")
 	p.wantAllPaid(earned)
 }
 
@@ -302,4 +310,33 @@ func TestReconcilingSendsNothingToAnAddressThatTheRulesHaveNotChecked(t *testing
 	if sent := p.payments(); len(sent) > 0 {
 		t.Errorf("the bank has %+v", sent)
 	}
+}
+
+func TestARowThatBecomesShortBeforeItsDebitIsNotSent(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
+	p.settle()
+	before := p.lastCheckpoint()
+	// This leaves the file of a payout whose debit the record does not have.
+	p.wantExit("touch dies; pay; rm dies", 0, "")
+	p.forgetDebit(1)
+	p.Cluster = keepertest.New(t, keepertest.Options{From: before})
+	p.allow()
+	get(p.AsOperator().Transfer(t.Context(), "by hand", earned[:1], operator.Debit))
+	p.wantExit("pay", 0, "Debited 200 (payments: 2). Sent 200")
+	p.wantAllPaid(earned[1:])
+}
+
+func TestAnIDThatALimitedKeyTookUnderRules6StopsNoPayout(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{From: keepertest.BooksOfRules(t, protocol.Version6)}))
+	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
+	p.grant("deposit.key", 5, pb.Right_RIGHT_DEPOSIT)
+	p.wantExit(`assay credit --operator-key deposit.key --id "payouts run 1" host-0 1 && pay`, 0, "Sent ")
+	p.wantExit("pay", 0, "Debited 0")
+	if left := get(operator.Earners(t.Context(), p.Client)); len(left) > 0 || len(p.payments()) < len(earned) {
+		t.Errorf("%d accounts are unpaid", len(left))
+	}
+	p.wantExit("rm -r payouts; pay", 4, `lacks the payout "payouts run 1"`)
 }

@@ -83,8 +83,8 @@ func completePayouts(config *payout.Config, bounceKey string, returnTo []string)
 	}
 	config.ReturnTo = map[string]string{}
 	for _, text := range returnTo {
-		id, account, _ := strings.Cut(text, "=")
-		if id == "" || account == "" {
+		id, account, hasSign := strings.Cut(text, "=")
+		if id == "" || !hasSign {
 			return fmt.Errorf("--return-to takes ID=ACCOUNT, not %q", text)
 		}
 		config.ReturnTo[id] = account

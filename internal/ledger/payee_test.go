@@ -112,7 +112,7 @@ func TestAHostStopsAThiefWhoHasUsedUpItsInstructions(t *testing.T) {
 		wantRefusal(t, h.Instruct(&pb.Instruction{Address: new(thiefsTag)}), pb.Reason_REASON_CONFLICT)
 		wantRefusal(t, h.Instruct(&pb.Instruction{Withdrawal: new(uint64)}), pb.Reason_REASON_CONFLICT)
 	})
-	wantRefusal(t, b.pay(h.Public(), "thief-7", 1), pb.Reason_REASON_UNFUNDED)
+	wantRefusal(t, b.pay(h.Public(), ledgertest.Tag("thief-7"), 1), pb.Reason_REASON_UNFUNDED)
 	accept(t, b.pay(h.Public(), homeTag, b.AccountOf(h.Public()).GetBalance()))
 }
 

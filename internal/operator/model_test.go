@@ -139,7 +139,7 @@ func (m *history) refound() {
 	m.must(m.operator().Release(m.t.Context()))
 }
 
-// payout does what the script of docs/deployment.md does, and then repeats its order.
+// payout lists what is due, debits it, and then repeats its order.
 func (m *history) payout() {
 	accounts, err := Earners(m.t.Context(), m.client)
 	m.must(err)

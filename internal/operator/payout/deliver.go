@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/protocol/address"
 )
 
@@ -24,16 +25,9 @@ func (r *run) deliver(ctx context.Context, p *payout) error {
 		return nil
 	}
 	before := snapshot(p)
-	unknown, err := r.hear(ctx, p, asked)
-	if err == nil {
-		unknown, err = r.addressed(ctx, unknown)
-	}
-	if err == nil && len(unknown) > 0 {
-		refusal := r.Bank.send(ctx, r.folder, unknown)
-		unknown, err = r.hear(ctx, p, unknown)
-		if refusal != nil && len(unknown) > 0 {
-			err = errors.Join(refusal, err)
-		}
+	var err error
+	for some := range slices.Chunk(asked, protocol.MaxTransfers) { // only a script's payout has more
+		err = errors.Join(err, r.deliverSome(ctx, p, some))
 	}
 	if err != nil {
 		r.unfinished("the payout %q is not checked against the bank: %w", p.ID, err)
@@ -51,6 +45,23 @@ func (r *run) deliver(ctx context.Context, p *payout) error {
 		return nil
 	}
 	return r.folder.save(p)
+}
+
+func (r *run) deliverSome(ctx context.Context, p *payout, payments []*payment) error {
+	unknown, err := r.hear(ctx, p, payments)
+	if err != nil {
+		return err
+	}
+	unknown, err = r.addressed(ctx, unknown)
+	if err != nil || len(unknown) == 0 {
+		return err
+	}
+	refusal := r.Bank.send(ctx, r.folder, unknown)
+	unknown, err = r.hear(ctx, p, unknown)
+	if len(unknown) > 0 {
+		return refusal
+	}
+	return err
 }
 
 func snapshot(p *payout) (payments []payment) {

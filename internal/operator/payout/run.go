@@ -26,7 +26,7 @@ type Config struct {
 	Least uint64
 	// Watch is for how long the bank is asked whether a sent payment has come back.
 	Watch time.Duration
-	// ReturnTo has, by the ID of a payment, the account that gets it if it comes back.
+	// ReturnTo has, by the ID of a payment, the account that gets it if it comes back. None says that the script has credited it.
 	ReturnTo map[string]string
 	// Reconcile lets the run debit again what the record has lost, and take from the record what the folder has lost.
 	Reconcile bool

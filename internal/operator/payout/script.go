@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -148,34 +150,50 @@ func readIfThere(path string) ([]byte, error) {
 	return text, err
 }
 
-// scriptsCredit returns the ID under which the script would have returned a payment, and whether the record has that credit.
-// The script left any folders out of the name.
-func (r *run) scriptsCredit(ctx context.Context, p *payout, m *payment) (id string, isGiven bool, _ error) {
+// scriptsCredit returns the ID under which the script would have returned a payment, if the record has that credit.
+// The script left any folders out of the name, so the credit may be another payout's. It then also returns errWhoseCredit.
+func (r *run) scriptsCredit(ctx context.Context, p *payout, m *payment) (id string, _ error) {
 	id = fmt.Sprintf("%s-%s", path.Base(p.ID), m.Account)
 	now, err := r.Payer.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
-	return id, now.GetOrder() != nil, err
+	if err != nil || now.GetOrder() == nil {
+		return "", err
+	}
+	all, err := r.folder.headings()
+	isNamesake := func(h heading) bool { return h.Number == 0 && h.ID != p.ID && path.Base(h.ID) == path.Base(p.ID) }
+	if slices.ContainsFunc(all, isNamesake) {
+		return id, errWhoseCredit
+	}
+	return id, err
 }
+
+var errWhoseCredit = errors.New("may be that of another payout whose name ends alike")
 
 // scriptReturned reports whether the script's mark on a payment is known to stand for a return.
 func (r *run) scriptReturned(ctx context.Context, p *payout, m *payment) bool {
 	if r.keepersAway {
 		return false
 	}
-	_, isGiven, err := r.scriptsCredit(ctx, p, m)
-	if err != nil {
+	id, err := r.scriptsCredit(ctx, p, m)
+	if client.Retryable(err) {
 		r.stop(err)
 	}
-	return isGiven
+	return id != "" && err == nil
 }
 
 // creditID returns the ID of the credit that returns a payment.
 func (r *run) creditID(ctx context.Context, p *payout, m *payment) (string, error) {
-	if p.Number > 0 || !strings.Contains(p.ID, "/") {
+	if p.Number > 0 {
 		return m.ID, nil
 	}
-	id, isGiven, err := r.scriptsCredit(ctx, p, m)
-	if !isGiven {
-		id = m.ID
+	id, err := r.scriptsCredit(ctx, p, m)
+	if !errors.Is(err, errWhoseCredit) {
+		return cmp.Or(id, m.ID), err
 	}
-	return id, err
+	switch chosen, hasChosen := r.ReturnTo[m.ID]; {
+	case chosen != "" || m.ReturnedTo != "":
+		return fmt.Sprintf("return %x", sha256.Sum256([]byte(m.ID))), nil // m.ID itself may be the script's
+	case hasChosen || m.State == returned:
+		return id, nil
+	}
+	return "", fmt.Errorf("the script's credit %q %w: give --return-to %[3]s= if it is this payment's, or else --return-to %[3]s=%s", id, err, m.ID, m.Account)
 }

@@ -13,7 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -199,31 +198,28 @@ func (f faultyRun) payAndRecord(ctx context.Context, binary string, st *stage.St
 	return nil
 }
 
-// payOut returns what the bank has sent. As the page says, a step that got no answer is repeated.
+// payOut returns what the bank has sent. A step that got no answer is repeated.
 func payOut(ctx context.Context, binary string, st *stage.Stage) (payments []*history.Paid, _ error) {
-	page, err := os.ReadFile("../../../../docs/deployment.md")
+	bank, err := filepath.Abs("../../../../deploy/testdata/bank")
 	if err != nil {
 		return nil, err
 	}
 	const steps = `
 		again() { until "$@"; do [ $? = 3 ] || return; done; }
-		again assay keys payments "$(assay keys new payments.key)" && again payout week`
-	shell := exec.CommandContext(ctx, "bash", "-c", string(regexp.MustCompile("(?s)```sh\n(send\\(\\).*?)```").FindSubmatch(page)[1])+steps)
+		again assay keys payments "$(assay keys new payments.key)" && again assay payouts run --bank "$0" --payments-key payments.key`
+	shell := exec.CommandContext(ctx, "bash", "-c", steps, bank)
 	shell.Dir, shell.Env = string(st.Folder), append(os.Environ(), "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"), "ASSAY_NETWORK="+st.Layout.Network())
 	if out, err := shell.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("the payout: %w\n%s", err, out)
 	}
-	sent, err := filepath.Glob(st.Folder.Join("bank", "week-*"))
+	sent, err := os.ReadFile(st.Folder.Join("bank.log"))
 	if len(sent) == 0 {
 		return nil, cmp.Or(err, errors.New("the bank has paid nobody"))
 	}
-	for _, path := range sent {
-		p := &history.Paid{Order: "week"}
-		text, err := os.ReadFile(path)
-		if err == nil {
-			_, err = fmt.Sscanf(string(text), "%x %d", &p.Host, &p.Amount)
-		}
-		if err != nil {
+	for line := range strings.Lines(string(sent)) {
+		p := &history.Paid{Order: "payouts run 1"}
+		_, afterID, _ := strings.Cut(line, ",")
+		if _, err := fmt.Sscanf(afterID, "%x,%d", &p.Host, &p.Amount); err != nil {
 			return nil, err
 		}
 		payments = append(payments, p)
