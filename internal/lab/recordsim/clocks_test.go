@@ -129,14 +129,16 @@ func TestStampsKeepFlowingBetweenDistantKeepers(t *testing.T) {
 }
 
 func TestTwoClocksThatNeverAgreedStampNothing(t *testing.T) {
-	c := newCluster(t, Setting{Keepers: 2}, 1)
-	c.skew(-90*second, 2)
-	c.settle()
-	c.want(slices.Equal(c.lagging(), c.ids), "only keepers %v lag", c.lagging())
-	c.expectStuck(1)
-	c.expectWaiting(1, "clock")
-	c.skew(0, 2)
-	c.expectTrueStamp(1)
+	for _, skewMs := range []int64{-900, -90 * second} {
+		c := newCluster(t, Setting{Keepers: 2}, 1)
+		c.skew(skewMs, 2)
+		c.settle()
+		c.want(slices.Equal(c.lagging(), c.ids), "only keepers %v lag", c.lagging())
+		c.expectStuck(1)
+		c.expectWaiting(1, "clock")
+		c.skew(0, 2)
+		c.expectTrueStamp(1)
+	}
 }
 
 func TestABareMajorityRunsOnThoughOneClockDrifts(t *testing.T) {

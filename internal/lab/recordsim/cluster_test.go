@@ -421,5 +421,3 @@ func (c *cluster) expectWaiting(id uint64, phrases ...string) {
 		c.want(strings.Contains(c.status(id).Waiting, phrase), "keeper %d does not say %q", id, phrase)
 	}
 }
-
-func isOfARound(v voting.Vote) bool { return v.Kind == voting.Stored || v.Kind == voting.Locked }

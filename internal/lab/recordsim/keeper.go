@@ -54,6 +54,7 @@ type keeper struct {
 	// halt is why it has stopped for good, if it has.
 	halt error
 	word word
+	led  tenure
 }
 
 // process is one run of a keeper.
@@ -133,9 +134,10 @@ func (w *world) start(k *keeper) {
 func (w *world) configure(k *keeper, log *wal.Log) engine.NodeConfig {
 	named := setOf(w.history.latest().order.Voters...) | setOf(k.id)
 	cfg := engine.NodeConfig{ID: k.id, Members: named.ids(), Keys: replicatest.Keys(k.id), Log: log}
+	startedMs := w.nowMs * int64(btoi(k.face == nil)) // twins share a monotonic clock too
 	cfg.Clock = func() (wallMs, monoMs int64) {
-		monoMs = w.nowMs + w.nowMs*k.driftPPM/1e6
-		return startMs + monoMs + k.skewMs, monoMs
+		passedMs := w.nowMs + w.nowMs*k.driftPPM/1e6
+		return startMs + passedMs + k.skewMs, passedMs - startedMs
 	}
 	cfg.Forkers, cfg.ProofsStalled = k.named, func() bool { return k.storesNoProofs }
 	if k.face == nil { // twins share a seed, and so pass for one run
@@ -325,4 +327,10 @@ func (w *world) noteHalt(k *keeper, reason error) {
 		w.note("halt on two histories", k)
 	}
 	w.checkHalt(k)
+}
+
+// lastStored returns the index of the last entry that has been written to the log.
+func (p *process) lastStored() uint64 {
+	index, _ := p.log.LastIndex() // it cannot fail
+	return index
 }

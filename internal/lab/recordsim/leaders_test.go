@@ -2,7 +2,6 @@ package recordsim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -98,14 +97,10 @@ func TestDistantKeepersThatNeedEveryVoteSoonHaveALeader(t *testing.T) {
 func TestLeadersStayOnceEveryCommitHasLongBeenSlow(t *testing.T) {
 	c := running(t, 3)
 	c.lose(func(m engine.Message) bool { // beats repeat the votes, so those in them are held back too
-		switch body := m.Body.(type) {
-		case *engine.Votes:
+		if is[*engine.Votes](m) {
 			c.deliverAfter(3500, m)
-			return true
-		case *engine.Beat:
-			body.Votes = slices.DeleteFunc(slices.Clone(body.Votes), isOfARound)
 		}
-		return false
+		return withoutRounds(m)
 	})
 	proposeFor := func(seconds int) {
 		for range seconds {

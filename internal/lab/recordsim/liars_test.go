@@ -301,13 +301,7 @@ func TestALeaderThatCommitsTwoHistoriesAmongThreeOrFiveHaltsTheOthers(t *testing
 // The leader shows the commit of x to keeper 2 alone, which is then cut off.
 func TestATwoFacedLeaderOfSixUndoesNoCommit(t *testing.T) {
 	c := lying(t, 6)
-	c.lose(to(4, 5).and(func(m engine.Message) bool {
-		if beat, is := m.Body.(*engine.Beat); is {
-			beat.CommitProof, beat.Votes = nil, nil
-		}
-		votes, is := m.Body.(*engine.Votes)
-		return is && slices.ContainsFunc(votes.Votes, func(v voting.Vote) bool { return v.Kind == voting.Locked })
-	}))
+	c.lose(to(4, 5).and(func(m engine.Message) bool { return withoutVotes(m, voting.Locked) }))
 	c.twoFaces([]uint64{2, 4, 5}, []uint64{3, 6})
 	c.want(c.has(2, "x") && !c.has(4, "x"), "the story needs keeper 2 alone to have applied x")
 	c.liar.fallSilent()

@@ -160,6 +160,49 @@ type word struct {
 	stored, locked   voting.Point
 }
 
+// checkOffer allows a sound keeper to lead a view in one run only. An old disk may have forgotten that.
+func (w *world) checkOffer(k *keeper, v voting.Vote) {
+	s := k.State()
+	if k.face != nil || !v.IsSure() || s.View != v.View || v.After < s.Generation.Root.Index {
+		return
+	}
+	if led := k.led; led.process != k.process && led.root == s.Generation.Root && led.view == v.View {
+		w.breaks(KeptWord, "%v leads view %d again after a restart", k, v.View)
+	}
+	k.led = tenure{k.process, s.Generation.Root, v.View}
+}
+
+// tenure is a view in which a process has offered blocks.
+type tenure struct {
+	process *process
+	root    voting.Point
+	view    uint64
+}
+
+// checkList allows only one run of a keeper to sign under a list of runs.
+func (w *world) checkList(k *keeper, v voting.Vote) {
+	if v.IsSure() {
+		return
+	}
+	entry := listing{k.id, v.Runs}
+	if earlier := w.witness.listed[entry]; earlier != nil && earlier != k.process {
+		w.breaks(KeptWord, "two runs of %v sign under one list", k)
+	}
+	w.witness.listed[entry] = k.process
+}
+
+// checkHeld takes a keeper's first vote of a round for a block, which its disk must hold, unless a commit has ruled that chain out.
+func (w *world) checkHeld(k *keeper, g *generation, v voting.Vote) {
+	s := k.State()
+	if s.Generation.Root != g.Root || s.View != v.View || v.Block == g.Root || !w.witness.extends(v.Block, s.CommitHead().Point) {
+		return
+	}
+	wasOffered := w.witness.blocks[v.Block] != nil || g.LeaderOf(v.View) == k.id || len(g.Roster) == 1
+	w.expect(wasOffered && k.lastStored() >= v.Block.Index && w.witness.extends(s.Tip, v.Block), KeptWord, func() string {
+		return fmt.Sprintf("%v votes for entry %d, which it does not hold", k, v.Block.Index)
+	})
+}
+
 func (d word) precedes(generation, view uint64) bool {
 	return d.generation < generation || d.generation == generation && d.view < view
 }
@@ -177,6 +220,10 @@ func (w *world) checkWord(k *keeper, g *generation, v voting.Vote) {
 		*d = word{generation: g.Number, view: v.View}
 	case d.generation != g.Number || d.view != v.View:
 		w.breaks(KeptWord, "%v votes in view %d of generation %d, after view %d of generation %d", k, v.View, g.Number, d.view, d.generation)
+	}
+	w.checkList(k, v)
+	if v.Kind == voting.Stored && v.Block != d.stored || v.Kind == voting.Locked && v.Block != d.locked {
+		w.checkHeld(k, g, v)
 	}
 	switch v.Kind {
 	case voting.Stored:

@@ -28,20 +28,12 @@ func TestARestartedKeeperDoesNotHelpADeposedLeaderCommit(t *testing.T) {
 
 func TestMessagesForAnEarlierRunAreIgnored(t *testing.T) {
 	c := running(t, 5)
-	var late []engine.Message
-	c.lose(func(m engine.Message) bool {
-		if m.To == 3 {
-			late = append(late, m)
-		}
-		return false
-	})
+	late := c.record(to(3))
 	c.propose(1, "x")
 	c.run(second)
 	c.lose(nil)
 	c.wipe(3)
-	for _, m := range late {
-		c.deliverAfter(1, m)
-	}
+	c.replay(*late)
 	c.expectSurvival()
 }
 

@@ -17,10 +17,17 @@ type witness struct {
 	generations map[voting.Point]*generation
 	// blocks has every block that was offered, by its end.
 	blocks map[voting.Point]*block
+	// listed has the process that has signed under each list of runs.
+	listed map[listing]*process
 }
 
 func newWitness() witness {
-	return witness{map[voting.Point]*generation{}, map[voting.Point]*block{}}
+	return witness{map[voting.Point]*generation{}, map[voting.Point]*block{}, map[listing]*process{}}
+}
+
+type listing struct {
+	keeper uint64
+	runs   voting.Digest
 }
 
 type block struct {
@@ -79,6 +86,7 @@ func (w *world) generationOf(k *keeper) *generation {
 func (w *world) observe(k *keeper, m engine.Message) {
 	if offer, is := m.Body.(*engine.Offer); is {
 		w.witness.blocks[offer.Vote.Block] = &block{offer.Parent, offer.Links}
+		w.checkOffer(k, offer.Vote)
 	}
 	if k.face != nil {
 		return

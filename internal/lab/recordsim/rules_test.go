@@ -1,0 +1,253 @@
+package recordsim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/consensus/engine"
+	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+// Each of these sets up the one situation in which a rule matters, where random schedules seldom get.
+
+// withoutVotes takes the votes of some kinds, and all certificates, out of a message. It reports whether nothing is left.
+func withoutVotes(m engine.Message, kinds ...voting.Kind) bool {
+	isOfAKind := func(v voting.Vote) bool { return slices.Contains(kinds, v.Kind) }
+	switch body := m.Body.(type) {
+	case *engine.Votes:
+		return slices.ContainsFunc(body.Votes, isOfAKind)
+	case *engine.Beat:
+		body.Votes, body.CommitProof, body.LockProof = slices.DeleteFunc(slices.Clone(body.Votes), isOfAKind), nil, nil
+	}
+	return false
+}
+
+func withoutRounds(m engine.Message) bool { return withoutVotes(m, voting.Stored, voting.Locked) }
+
+func TestAnOutsidersVoteIsRefused(t *testing.T) {
+	c := running(t, 3)
+	outsiders := signedBy(4, c.generation(), voting.Statement{Kind: voting.Complaint, View: 9})
+	_, ok := c.generation().Check(outsiders, replicatest.Keys(1).Verify)
+	c.want(!ok, "the vote of keeper 4 passes")
+}
+
+// Keeper 3 has locked x. The liar shows a higher lock, whose block nobody will give. Keeper 2, the next leader, holds neither.
+func TestALeaderTriesAnotherBaseIfItCannotFetchOne(t *testing.T) {
+	c := lying(t, 6)
+	c.stop(6)
+	c.lie(withholdsOffers)
+	g, view := c.generation(), c.at(3).State().View
+	c.lose(withoutRounds)
+	var heads []voting.Head
+	for _, item := range []string{"x", "y"} {
+		c.forge([]uint64{3, 4, 5}, c.trueMs(), batch(item))
+		heads = append(heads, voting.Head{View: view, Point: c.at(3).State().Tip})
+	}
+	x, y := heads[0], heads[1]
+	leave := c.liar.sign(g, voting.Statement{Kind: voting.Leave, View: view + 1, Block: y.Point, LockView: view})
+	c.lose(func(m engine.Message) bool {
+		beat, isBeat := m.Body.(*engine.Beat)
+		switch ask, isAsk := m.Body.(*engine.Ask); {
+		case isAsk:
+			return ask.Through == y.Point
+		case isBeat && m.From == 1 && m.To == 2:
+			beat.Votes, beat.LockProof = []voting.Vote{leave}, c.liar.certify(g, voting.Stored, y)
+		case isBeat && m.From == 1:
+			beat.Votes, beat.LockProof = nil, c.liar.certify(g, voting.Stored, x)
+		case c.at(m.From).State().View == view:
+			return withoutRounds(m)
+		}
+		return false
+	})
+	c.run(200)
+	c.elect(2)
+	c.commit(2)
+	c.want(c.has(2, "x") && c.leads(2) && c.at(2).State().View == view+1, "keeper 2 has not begun its view on x")
+}
+
+func TestAnOfferThatNamesAnotherBlockIsNotStored(t *testing.T) {
+	c := lying(t, 4)
+	s, item := c.at(2).State(), batch("x")
+	o := &engine.Offer{Parent: s.Tip, Links: []engine.Link{item.Link(c.trueMs(), true)}}
+	o.Vote = c.liar.sign(c.generation(), voting.Statement{Kind: voting.Offer, View: s.View, After: s.Tip.Index, Block: voting.Point{Index: s.Tip.Index + 1}})
+	c.liar.tell(2, &engine.Submit{Item: item})
+	c.liar.tell(2, o)
+	c.run(20)
+	c.want(c.at(2).State().Tip == s.Tip, "keeper 2 has stored it")
+}
+
+func TestAKeeperThatClaimsRunAfterRunStopsNoColdStart(t *testing.T) {
+	c := lying(t, 6)
+	c.setDelay(100)
+	c.lie(withholdsVotes)
+	c.lose(func(m engine.Message) bool {
+		if m.From == 1 {
+			m.Run = uint64(c.nowMs)
+			c.deliverAfter(1, m)
+		}
+		return m.From == 1 || m.To == 1
+	})
+	c.repeat(10, func() {
+		for _, id := range c.ids[1:] {
+			c.liar.tell(id, &engine.Probe{})
+		}
+	})
+	c.start(c.ids[1:]...)
+	c.commit(2)
+}
+
+// Keepers that have restarted apply their logs again, and so for a while want the founders.
+func TestALeaderCannotBringBackAnEarlierRoster(t *testing.T) {
+	c := lying(t, 4)
+	founders := slices.Clone(c.ids)
+	c.changeTo(1, 2, 3, c.join())
+	c.stop(4)
+	c.each(func(k *keeper) { k.applyMs = second }, 2, 3)
+	c.start(2, 3)
+	c.vouch(2, 3)
+	c.lie(withholdsOffers, signsEverything)
+	c.run(second + 100)
+	c.want(c.at(2).Leader() == 1, "the story needs keeper 1 to lead")
+	c.forge([]uint64{2, 3}, c.liar.stampAt(c.at(2).State().Tip), closing(founders, 1))
+	c.run(200)
+	c.want(!slices.Equal(c.status(2).Members, founders), "the founders are back")
+}
+
+// record keeps the messages that match, and lets them pass.
+func (c *cluster) record(matches matcher) *[]engine.Message {
+	var kept []engine.Message
+	c.lose(func(m engine.Message) bool {
+		if matches(m) {
+			kept = append(kept, m)
+		}
+		return false
+	})
+	return &kept
+}
+
+func (c *cluster) replay(messages []engine.Message) {
+	for _, m := range messages {
+		c.deliverAfter(1, m)
+	}
+}
+
+func TestBeatsForAnEarlierRunSetNoClock(t *testing.T) {
+	c := running(t, 3)
+	beats := c.record(to(3).and(is[*engine.Beat]))
+	c.run(200)
+	c.lose(to(3))
+	c.run(minute)
+	c.start(3)
+	c.replay(*beats)
+	c.run(100)
+	c.want(apart(c.at(3).Now(), c.trueMs()) <= 5, "the time is off by %d ms", c.at(3).Now()-c.trueMs())
+}
+
+func TestAnswersForAnEarlierRunEndNoRead(t *testing.T) {
+	c := running(t, 4)
+	extents := c.record(to(4).and(is[*engine.Extent]))
+	c.readMs(4)
+	c.start(4)
+	c.settle()
+	c.lose(to(4))
+	c.propose(1, "x")
+	round := c.read(c.at(4))
+	c.replay(*extents)
+	c.run(100)
+	c.want(round != 0 && c.at(4).readsDone < round, "the read has ended without x")
+}
+
+func TestACommittedItemIsServedAfterALaterCopyOfItIsDropped(t *testing.T) {
+	c := lying(t, 4)
+	c.propose(2, "x")
+	c.lose(withoutRounds)
+	c.forge(c.ids[1:], c.trueMs(), batch("x"))
+	c.liar.fallSilent()
+	c.until("another view", func() bool { return c.leads(2) })
+	c.lose(nil)
+	c.commit(2)
+	c.want(c.has(c.join(), "x"), "the newcomer lacks x")
+}
+
+// Keeper 3 stores every block, and learns of no commit.
+func TestASnapshotDiscardsNoEntryThatItsKeeperHasVotedFor(t *testing.T) {
+	c := running(t, 3)
+	var snapshots []engine.Message
+	c.lose(to(3).and(func(m engine.Message) bool {
+		if is[*engine.Snapshot](m) {
+			snapshots = append(snapshots, m)
+			return true
+		}
+		return withoutVotes(m, voting.Locked)
+	}))
+	for range 2 {
+		c.commit(1)
+		c.compact(0)
+	}
+	index := c.commit(1).index
+	c.until("a snapshot", func() bool { return len(snapshots) > 0 })
+	c.replay(snapshots)
+	c.run(20)
+	c.want(c.status(3).Commit == index-1 && c.status(3).Disk.Index == index, "keeper 3 has %+v", c.status(3))
+}
+
+func TestALostOfferIsSentAgain(t *testing.T) {
+	c := running(t, 3)
+	c.stop(3)
+	elections := c.elections()
+	c.lose(is[*engine.Offer])
+	c.propose(1, "x")
+	c.lose(nil)
+	c.run(second)
+	c.want(c.has(2, "x") && c.elections() == elections, "x is not committed in its view")
+}
+
+func TestALeaderThatNeverBeginsIsReplacedThoughNothingIsProposed(t *testing.T) {
+	c := lying(t, 6)
+	c.elect(6)
+	c.changeBeats(1, func(_ uint64, b *engine.Beat) { b.Leaves = nil })
+	c.elect(1)
+	c.run(5 * second)
+	c.want(slices.ContainsFunc(c.ids[1:], c.leads), "no sound keeper leads")
+}
+
+func TestAMinorityChangesNoView(t *testing.T) {
+	c := running(t, 5)
+	term := c.status(2).Term
+	c.partition([]uint64{1, 2})
+	c.run(10 * second)
+	c.want(c.status(2).Term == term, "keepers 1 and 2 have gone on to term %d", c.status(2).Term)
+}
+
+func TestAReplacedLeaderDoesNotComeBackByItsClosing(t *testing.T) {
+	c := lying(t, 6)
+	g, view := c.generation(), c.at(2).State().View
+	c.lose(func(m engine.Message) bool {
+		return c.at(m.From).State().View == view && withoutVotes(m, voting.Locked)
+	})
+	c.forge(c.ids[1:], c.liar.stampAt(c.at(2).State().Tip), closing(g.Roster, 1))
+	c.elect(2)
+	c.lose(nil)
+	c.run(second)
+	c.want(c.generation() != g && c.at(3).Leader() != 1, "keeper 1 leads again")
+}
+
+// Here beats show no history, so keeper 2 meets the other only as it follows a later commit back.
+func TestAKeeperHaltsOnACommitThatLeavesItsChain(t *testing.T) {
+	c := lying(t, 3)
+	c.twoFaces([]uint64{2}, []uint64{3})
+	c.forge([]uint64{3}, c.trueMs(), batch("z"))
+	c.run(100)
+	c.liar.fallSilent()
+	c.lose(func(m engine.Message) bool {
+		if beat, is := m.Body.(*engine.Beat); is {
+			beat.Shared = voting.Point{}
+		}
+		return false
+	})
+	c.partition()
+	c.run(2 * second)
+	c.want(errors.Is(c.at(2).halt, engine.ErrForked), "keeper 2 ended with %v", c.at(2).halt)
+}
