@@ -96,7 +96,7 @@ func (n *Node) takeBeat(from *link, b *Beat) {
 	n.catchUp() // it may start the beat's generation
 	// A keeper that has missed generations gets each commit, and asks for its chain, without waiting for a tick.
 	if own := n.state.Generation.Number; b.Generation != own {
-		n.fetching.eager = n.fetching.eager || b.Generation > own && n.fetching.failures == 0
+		n.fetching.eager = n.fetching.eager || b.Generation > own && n.fetching.failures.count == 0
 		if earlier.Generation < b.Generation && b.Generation < own {
 			n.sendBeat(from)
 		}

@@ -57,8 +57,8 @@ type fetching struct {
 	open      bool
 	source    uint64
 	askedTick int64
-	// failures counts the asks since one was answered in full. pick is drawn anew at each.
-	failures int
+	// pick is drawn anew at each failure.
+	failures failures
 	pick     uint64
 	// eager is set when the next ask need not wait for a tick.
 	eager bool
@@ -226,7 +226,7 @@ func (n *Node) tickFetching() {
 	}
 	ask, lacks := n.nextAsk()
 	if !lacks {
-		f.failures, f.source = 0, n.viewLeader()
+		f.failures, f.source = failures{}, n.viewLeader()
 		if f.commit == nil && f.base == nil && len(n.view.waiting) == 0 {
 			f.items, f.bytes = nil, 0
 		}
@@ -245,11 +245,27 @@ func (n *Node) tickFetching() {
 	n.sendAsk(ask)
 }
 
-// waitsFor reports whether an answer may still come. One that is arriving gets longer, and more so after each round of failures.
-func (n *Node) waitsFor(source *link, askedTick, ticks, arrivingTicks int64, failures int) bool {
-	doublings := min(failures/len(n.links), maxDoublings)
+// failures are the asks since one was answered in full. The first of them was sent at sinceTick.
+type failures struct {
+	count     int
+	sinceTick int64
+}
+
+func (f *failures) add(askedTick int64) {
+	if f.count == 0 {
+		f.sinceTick = askedTick
+	}
+	f.count++
+}
+
+// waitsFor reports whether an answer may still come. One that is arriving gets arrivingTicks, or as long as has been lost already.
+// So a thin link gets its time in the end, and a keeper that drips bytes at most doubles an outage.
+func (n *Node) waitsFor(source *link, askedTick, ticks, arrivingTicks int64, failed failures) bool {
+	if failed.count > 0 {
+		arrivingTicks = max(arrivingTicks, askedTick-failed.sinceTick)
+	}
 	waited := n.ticks - askedTick
-	return waited < ticks<<min(doublings, maxSilentDoublings) || n.isArriving(source) && waited < arrivingTicks<<doublings
+	return waited < ticks<<min(failed.count/len(n.links), maxSilentDoublings) || n.isArriving(source) && waited < arrivingTicks
 }
 
 // askAgainIfEager keeps a node that is catching up from waiting for ticks.
@@ -292,7 +308,7 @@ func (n *Node) firstFrom(id uint64, fits func(*link) bool) (first *link) {
 func (n *Node) failAsk() {
 	f := &n.fetching
 	f.open, f.pick = false, n.rand.Uint64()
-	f.failures++
+	f.failures.add(f.askedTick)
 	f.source++ // guard: ask-another
 }
 
@@ -329,7 +345,7 @@ func (n *Node) takeAnswer(from *link, m *Answer) {
 	switch {
 	case !f.open || from.id != f.source || m.Number != f.ask.Number:
 	case full:
-		f.open, f.failures, f.eager = false, 0, true
+		f.open, f.failures, f.eager = false, failures{}, true
 	default:
 		n.failAsk()
 	}

@@ -63,7 +63,7 @@ type snapshots struct {
 	source, passedOver uint64
 	askedTick          int64
 	awaited            bool
-	failures           int
+	failures           failures
 	transferring       bool
 	failure            error // why the last one was not installed
 }
@@ -149,7 +149,7 @@ func (n *Node) tickSnapshots() {
 		return
 	}
 	if s.awaited {
-		s.failures++
+		s.failures.add(s.askedTick)
 	}
 	if s.awaited || s.failure != nil {
 		s.passedOver = s.source
@@ -160,7 +160,7 @@ func (n *Node) tickSnapshots() {
 	}
 	sources := slices.DeleteFunc(slices.Clone(n.links), func(l *link) bool { return !n.isLive(l) || l.beat.Base <= n.committed })
 	if len(sources) == 0 {
-		s.failures, s.failure = 0, nil
+		s.failures, s.failure = failures{}, nil
 		return
 	}
 	source := sources[n.cfg.ID%uint64(len(sources))] // so that keepers which are refilled together share no link
@@ -258,7 +258,8 @@ func (n *Node) install(s *Snapshot) {
 	n.startAt(s)
 	n.pool.clear()
 	n.fetching.commit, n.fetching.base = nil, nil
-	if isLater { // guard: snapshot-keeps-state
+	n.fetching.open, n.fetching.failures, n.fetching.source = false, failures{}, n.snapshots.source // a faulty keeper may be dripping its answer to the last ask
+	if isLater {                                                                                    // guard: snapshot-keeps-state
 		n.state = voting.Start(s.Generation)
 		n.enterGeneration()
 	}

@@ -1,0 +1,201 @@
+//go:build mutants
+
+package recordsim
+
+import (
+	"fmt"
+
+	"kestrelgrid.example/assay/internal/lab/buildtest"
+)
+
+// bug breaks the rule on the line that a guard marks. One build holds them all, and inject.BugVariable chooses.
+type bug struct {
+	guard, pattern, code string
+}
+
+func (b bug) mutation() buildtest.Mutation { return buildtest.Rewrite(b.guard, b.pattern, b.code) }
+
+func never(guard string) bug {
+	return bug{guard, "$a", fmt.Sprintf("!inject.Has(%q) && ($a)", guard)}
+}
+
+func always(guard string) bug {
+	return bug{guard, "$a", fmt.Sprintf("inject.Has(%q) || ($a)", guard)}
+}
+
+func drop(guard string) bug { return instead(guard, "", "") }
+
+// instead runs other code in place of a statement.
+func instead(guard, pattern, code string) bug {
+	return bug{guard, pattern, fmt.Sprintf("if inject.Has(%q) { %s } else { $0 }", guard, code)}
+}
+
+// swap gives an expression another value.
+func swap(guard, pattern, value string) bug {
+	return bug{guard, pattern, fmt.Sprintf("inject.Either(%q, %s, $0)", guard, value)}
+}
+
+var bugs = []bug{
+	// Quorums.
+	swap("rank-by-view", "$a", "$recv.Index < $1.Index"),
+	swap("vote-majority", "$n/2 + 1", "($n + 1) / 2"),
+	swap("vote-cold-quorum", "$a", "$recv.Majority()"),
+	always("two-witnesses"),
+	drop("list-names-runs"),
+	swap("vote-names-generation", "$g.Hash()", "nil"),
+	never("voter-in-roster"),
+	never("statement-is-signed"),
+	swap("one-vote-each", "$a == $b", "false"),
+	never("one-list-of-runs"),
+	swap("two-rounds", "$a == $b", "true"),
+	always("one-statement"),
+
+	// The two rounds.
+	never("store-in-view"),
+	always("one-chain-a-view"),
+	never("lock-in-view"),
+	never("lock-rises"),
+	never("lock-what-is-held"),
+	never("commit-is-a-lock"),
+	swap("locked-in-own-view", "$a == $b", "true"),
+	instead("store-lock", "", "$recv.owed = $recv.state.Owed()"),
+	swap("apply-committed", "$a < $b", "$a < $recv.chain.last().point.Index"),
+
+	// Views.
+	swap("views-rise", "$a <= $b", "$a == $b"),
+	swap("leave-shows-lock", "lock.View", "0"),
+	swap("leaves-name-view", "$a.View != $b", "false"),
+	always("base-is-highest-lock"),
+	never("one-base-a-view"),
+	drop("base-replaces-lock"),
+	instead("store-leave", "", "$recv.owed = $recv.state.Owed()"),
+	instead("store-base", "", "$recv.persist(Write{})"),
+	swap("try-other-bases", "$a % $b", "0"),
+	swap("lead-once-durable", "$a", "$recv.state.Begun && $recv.viewLeader() == $recv.cfg.ID"),
+
+	// Blocks.
+	never("offer-is-leaders"),
+	swap("offer-names-links", "$a.Block != $b", "false"),
+	never("block-shape"),
+	never("block-stamp-falls"),
+	never("block-stamp-is-old"),
+	never("block-stamp-ahead"),
+	never("stamp-by-agreed-time"),
+	never("nothing-follows-closing"),
+	always("closing-names-roster"),
+	never("wanted-is-recent"),
+
+	// Restarts.
+	swap("run-is-new", "$a | 1", "$a&0 + cfg.ID"),
+	instead("unsure-after-start", "$a = $b", "$a = Vouched"),
+	always("unsure-says-so"),
+	never("own-run-is-listed"),
+	swap("list-is-steady", "$a >= $b", "true"),
+	always("empty-until-whole"),
+	swap("empty-signs-nothing", "$a > $b", "true"),
+	never("lone-disk-may-be-old"),
+	swap("rejoin-is-own", "$a.Item == $b", "true"),
+	instead("remember-votes", "$a = $b", "$a = voting.Start($b.Generation)"),
+	{"sync-votes", "$a.Sync()", `func() error { if inject.Has("sync-votes") { return nil }; return $0 }()`},
+	swap("sign-what-is-durable", "$a.Owed()", "$recv.state.Owed()"),
+	never("beat-is-for-this-run"),
+
+	// Catching up.
+	never("snapshot-has-two-seals"),
+	never("seal-is-a-members"),
+	never("snapshot-keeps-votes"),
+	always("snapshot-keeps-state"),
+	swap("links-lead-to-certificate", "$a == $b", "p != nil && p.parent.Index == $b.Index"),
+	drop("ask-another"),
+	never("earlier-copy-stays-known"),
+	never("batches-between-closings"),
+	drop("rejoin-waits-its-turn"),
+
+	// Reads.
+	swap("read-asks-afresh", "$a + 1", "max($a, 1)"),
+	swap("extent-is-lock", "$a.LockHead()", "$a.CommitHead()"),
+	never("extent-is-for-this-run"),
+	never("extent-is-sure"),
+	always("read-reaches-lock"),
+	swap("read-needs-majority", "$a.Majority()", "max($a.Majority()-1, 1)"),
+	swap("read-hears-one-more", "$a + 1", "$a"),
+	swap("read-waits-for-apply", "$a <= $b", "true"),
+
+	// Progress.
+	drop("repeat-votes"),
+	drop("resend-offers"),
+	drop("pass-on-commit"),
+	drop("pass-on-warrant"),
+	drop("pass-on-lock"),
+	drop("remind-all"),
+	drop("remind-leader"),
+	never("complain-of-silence"),
+	never("complain-of-stall"),
+	never("complain-of-omission"),
+	never("complain-of-no-change"),
+	always("complain-with-quorum"),
+	never("pause-is-bounded"),
+	drop("timeouts-double"),
+	always("closing-buys-no-time"),
+	swap("closing-restores-no-leader", "$a != $b", "false"),
+	always("proposers-ration"),
+	always("leaders-ration"),
+
+	// Evidence.
+	never("old-disk-is-no-liar"),
+	never("two-votes-convict"),
+	never("path-meets-chain"),
+	swap("halt-on-other-commit", "$a.Commits()", "false"),
+	swap("halt-on-two-words", "$a.Witnesses()", "1"),
+}
+
+// scripts name the test that catches a bug, where random schedules seldom or never do.
+var scripts = map[string]string{
+	"batches-between-closings":   "TestAKeeperThatAsksToRejoinWithoutEndStopsNoBatch",
+	"beat-is-for-this-run":       "TestBeatsForAnEarlierRunSetNoClock",
+	"block-shape":                "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",
+	"closing-buys-no-time":       "TestALeaderThatClosesWithoutEndGainsNoTime",
+	"closing-names-roster":       "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",
+	"closing-restores-no-leader": "TestAReplacedLeaderDoesNotComeBackByItsClosing",
+	"complain-of-no-change":      "TestALeaderCannotBlockItsOwnRemoval",
+	"complain-of-omission":       "TestALeaderThatDropsProposalsIsDeposed",
+	"complain-of-silence":        "TestKeepersLearnToWaitForASlowLeaderAndThenForget",
+	"complain-of-stall":          "TestALeaderThatNeverBeginsIsReplacedThoughNothingIsProposed",
+	"complain-with-quorum":       "TestAMinorityChangesNoView",
+	"earlier-copy-stays-known":   "TestACommittedItemIsServedAfterALaterCopyOfItIsDropped",
+	"empty-until-whole":          "TestAHalfFilledDiskStillCountsAsEmptyAfterARestart",
+	"extent-is-for-this-run":     "TestAnswersForAnEarlierRunEndNoRead",
+	"halt-on-other-commit":       "TestALeaderThatCommitsTwoHistoriesAmongThreeOrFiveHaltsTheOthers",
+	"leaders-ration":             "TestOneKeeperFillsNoDisk/as_a_leader",
+	"list-is-steady":             "TestAKeeperThatClaimsRunAfterRunStopsNoColdStart",
+	"lone-disk-may-be-old":       "TestADiskFromBeforeGrowthDoesNotRunAlone",
+	"offer-is-leaders":           "TestAFollowerCausesNoElectionAndHoldsNothingUp",
+	"offer-names-links":          "TestAnOfferThatNamesAnotherBlockIsNotStored",
+	"pass-on-lock":               "TestALeaderTriesAnotherBaseIfItCannotFetchOne",
+	"path-meets-chain":           "TestAKeeperHaltsOnACommitThatLeavesItsChain",
+	"pause-is-bounded":           "TestALeaderThatFeignsSlownessIsSoonRelieved",
+	"proposers-ration":           "TestOneKeeperFillsNoDisk/as_a_follower",
+	"read-hears-one-more":        "TestALeaderMakesNoLookUpStale",
+	"rejoin-waits-its-turn":      "TestAKeeperThatAsksToRejoinWithoutEndStopsNoBatch",
+	"remind-leader":              "TestTwoBadLinksDeposeNoLeader",
+	"resend-offers":              "TestALostOfferIsSentAgain",
+	"snapshot-keeps-votes":       "TestASnapshotDiscardsNoEntryThatItsKeeperHasVotedFor",
+	"stamp-by-agreed-time":       "TestTwoClocksThatNeverAgreedStampNothing",
+	"timeouts-double":            "TestLeadersStayOnceEveryCommitHasLongBeenSlow",
+	"try-other-bases":            "TestALeaderTriesAnotherBaseIfItCannotFetchOne",
+	"voter-in-roster":            "TestAnOutsidersVoteIsRefused",
+	"wanted-is-recent":           "TestALeaderCannotBringBackAnEarlierRoster",
+}
+
+// unitTested are rules that a second check in the engine covers, or that matter only in states which no schedule has reached.
+// The tests of the package named catch them.
+var unitTested = map[string]string{
+	"store-in-view": "voting", "lock-in-view": "voting", "lock-rises": "voting", "base-replaces-lock": "voting",
+	"leaves-name-view": "voting", "one-base-a-view": "voting", "seal-is-a-members": "engine",
+}
+
+// harmless are the guards whose removal changes nothing, and why.
+var harmless = map[string]string{
+	"one-opening":             "it only spares the checking of a second base, which one-base-a-view refuses",
+	"sure-in-next-generation": "a rejoin is committed only in a closing block, so the generation is always a later one",
+}

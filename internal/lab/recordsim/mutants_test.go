@@ -1,0 +1,76 @@
+//go:build mutants
+
+package recordsim
+
+import (
+	"cmp"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/lab/buildtest"
+	"kestrelgrid.example/assay/internal/lab/buildtest/inject"
+)
+
+// TestPlantedBugsAreCaught builds the tests once with every bug, turns one on at a time, and expects a failure.
+// Most show within a few dozen schedules, so it searches from seed 0 and records no seed that a change could spoil.
+//
+//	go test ./internal/lab/recordsim -tags mutants -run Planted -v
+func TestPlantedBugsAreCaught(t *testing.T) {
+	var mutations []buildtest.Mutation
+	for _, b := range bugs {
+		mutations = append(mutations, b.mutation())
+	}
+	dir := t.TempDir()
+	overlay, err := buildtest.Overlay(dir, mutations...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet", "off", "-overlay", overlay, "-o", dir, ".", "../../consensus/voting", "../../consensus/engine")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	failure := regexp.MustCompile(`-replay \d+: ".*" is broken|--- FAIL: \w+`)
+	for _, b := range bugs {
+		t.Run(b.guard, func(t *testing.T) {
+			t.Parallel()
+			program, args := "recordsim", []string{"-test.run", "^" + scripts[b.guard] + "$"}
+			if scripts[b.guard] == "" {
+				args = []string{"-test.run", "^TestSchedules$/^4-keepers-liar-old$", "-schedules", "3000", "-violations", "1"}
+			}
+			if name := unitTested[b.guard]; name != "" {
+				program, args = name, nil
+			}
+			run := exec.CommandContext(t.Context(), filepath.Join(dir, program+".test"), append(args, "-test.failfast")...)
+			run.Env = append(run.Environ(), inject.BugVariable+"="+b.guard, "ASSAY_TESTS=full", "GOMAXPROCS=1")
+			out, _ := run.CombinedOutput()
+			caught := failure.FindAll(out, -1)
+			if len(caught) == 0 {
+				t.Fatalf("not caught:\n%.2000s", out)
+			}
+			t.Logf("%s", caught[len(caught)-1])
+		})
+	}
+}
+
+func TestEveryRuleHasAPlantedBug(t *testing.T) {
+	guard := regexp.MustCompile(`(?m)guard: ([a-z-]+)$`)
+	for _, folder := range []string{"voting", "engine"} {
+		paths, globErr := filepath.Glob(filepath.Join("../../consensus", folder, "*.go"))
+		for _, path := range paths {
+			text, err := os.ReadFile(path)
+			if err := cmp.Or(globErr, err); err != nil {
+				t.Fatal(err)
+			}
+			for _, match := range guard.FindAllSubmatch(text, -1) {
+				name := string(match[1])
+				if harmless[name] == "" && !slices.ContainsFunc(bugs, func(b bug) bool { return b.guard == name }) {
+					t.Errorf("no bug breaks the guard %s in %s", name, path)
+				}
+			}
+		}
+	}
+}
