@@ -72,6 +72,10 @@ func (p *patience) enter(leader uint64, now moment) {
 
 // fail doubles the timeouts, unless this is the first failure in a while and the leader is simply gone.
 func (p *patience) fail(tick int64, isTooSlow bool) {
+	if p.doublings > 0 && tick-p.changedTick < silentTicks<<p.doublings { // guard: only-timeouts-double
+		p.leader = 0
+		return // it has failed too soon for short timeouts to be the cause
+	}
 	if isTooSlow || p.doublings > 0 || p.changedTick != 0 && tick-p.changedTick < provenTicks {
 		p.doublings = min(p.doublings+1, maxDoublings) // guard: timeouts-double
 	}

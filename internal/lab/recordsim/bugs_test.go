@@ -136,6 +136,7 @@ var bugs = []bug{
 	always("complain-with-quorum"),
 	never("pause-is-bounded"),
 	drop("timeouts-double"),
+	never("only-timeouts-double"),
 	always("closing-buys-no-time"),
 	swap("closing-restores-no-leader", "$a != $b", "false"),
 	always("proposers-ration"),
@@ -151,6 +152,7 @@ var bugs = []bug{
 
 // scripts name the test that catches a bug, where random schedules seldom or never do.
 var scripts = map[string]string{
+	"only-timeouts-double":       "TestQuickFailuresBuyALiarNoTime",
 	"batches-between-closings":   "TestAKeeperThatAsksToRejoinWithoutEndStopsNoBatch",
 	"beat-is-for-this-run":       "TestBeatsForAnEarlierRunSetNoClock",
 	"block-shape":                "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",

@@ -252,3 +252,33 @@ func TestAKeeperHaltsOnACommitThatLeavesItsChain(t *testing.T) {
 	c.run(2 * second)
 	c.want(errors.Is(c.at(2).halt, engine.ErrForked), "keeper 2 ended with %v", c.at(2).halt)
 }
+
+func TestQuickFailuresBuyALiarNoTime(t *testing.T) {
+	c := lying(t, 6)
+	for _, id := range []uint64{2, 3, 4, 5, 6, 1} {
+		c.elect(id)
+	}
+	c.censorWord("post")
+	tookMs := c.insist(minute, small, 2, 3)
+	c.want(tookMs <= 6*second, "it has held proposals for %d ms", tookMs)
+}
+
+// The liar says that it has every answer under way.
+func TestAKeeperThatDripsBytesHoldsUpAFetchOnlyBriefly(t *testing.T) {
+	c := lying(t, 4)
+	c.elect(2)
+	c.lose(func(m engine.Message) bool { // for a while every ask fails at once
+		if answer, is := m.Body.(*engine.Answer); is {
+			answer.Links, answer.Items = nil, nil
+		}
+		return m.To == 4 && (is[*engine.Submit](m) || is[*engine.Offer](m))
+	})
+	c.propose(2, "y")
+	c.run(3 * second)
+	c.lie(drips, withholdsData)
+	c.repeat(tickMs, c.liar.scheme)
+	c.run(second)
+	c.lose(nil)
+	c.run(11 * second)
+	c.want(c.has(4, "y"), "keeper 4 still waits")
+}
