@@ -101,20 +101,6 @@ func (c Ceremony) Group(deals [][]byte) (Group, error) {
 	return t.sumCommits(counted).group(), nil
 }
 
-// Counted returns those of a list of deals that make its group, or [ErrTooFewDeals].
-func (c Ceremony) Counted(deals [][]byte) ([][]byte, error) {
-	t, err := c.terms()
-	if err != nil {
-		return nil, err
-	}
-	counted, err := t.count(deals)
-	var kept [][]byte
-	for _, d := range counted {
-		kept = append(kept, d.data)
-	}
-	return kept, err
-}
-
 // Finish returns the group that a list of deals makes and keeper id's share
 // of it, or [ErrTooFewDeals]. A piece that is bad is taken from its [Ceremony.Escrow].
 func (c Ceremony) Finish(id uint64, identity Identity, deals [][]byte, escrows ...[]byte) (Group, Share, error) {

@@ -24,7 +24,6 @@ const (
 // deal is one dealer's secret, split among the keepers, whose signatures have
 // been checked.
 type deal struct {
-	data    []byte // as the dealer published it
 	dealer  uint64
 	commits publicPolynomial
 	pieces  [][]byte // encrypted, in order of keeper ID
@@ -84,7 +83,6 @@ func (t terms) readDeal(data []byte) (deal, error) {
 		return deal{}, err
 	}
 	d := deal{
-		data:    data,
 		dealer:  binary.BigEndian.Uint64(body[1+sha256.Size:]),
 		commits: commits,
 		pieces:  chunks(body[commitsEnd:], pieceSize),
@@ -129,6 +127,11 @@ func (d deal) checkPiece(id uint64, plain []byte) (fr.Element, error) {
 // another deal.
 func (t terms) pieceInfo(dealer, keeper uint64) []byte {
 	return canon.New("deal-piece").Bytes(t.id).Uint(dealer).Uint(keeper).Sum()
+}
+
+// pieceSeed follows from the secret that a deal splits, so that its dealer need store nothing to give an escrow.
+func pieceSeed(secret fr.Element, commits publicPolynomial, info []byte) []byte {
+	return canon.New("deal-seed").Bytes(secret.Marshal()).Bytes(commits.group().Hash()).Bytes(info).Sum()
 }
 
 func dealDigest(body []byte) []byte { return canon.New("deal").Bytes(body).Sum() }

@@ -2,10 +2,7 @@ package beacon
 
 import (
 	"bytes"
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
@@ -13,8 +10,9 @@ import (
 	"kestrelgrid.example/assay/internal/support/canon"
 )
 
-// A keeper that is absent cannot complain. So its dealers each give an escrow: the piece once more, in a form that anybody can
-// check and only that keeper can read. The dealer splits the piece into two random halves many times, encrypts them all, and
+// Only its receiver can check a piece. For a keeper that has not confirmed its pieces, whatever the reason, each dealer therefore
+// gives an escrow: the piece once more, in a form that anybody can check and only that keeper can read.
+// The dealer splits the piece into two random halves many times, encrypts them all, and
 // opens the half of each pair that a hash picks. One sound pair gives the piece, and spoiling all takes guessing the hash.
 
 const (
@@ -68,28 +66,6 @@ func (p place) writeEscrow(piece fr.Element, seed []byte) ([]byte, error) {
 		escrow = append(append(escrow, opened[i][side]...), sealed[i][1-side]...)
 	}
 	return escrow, nil
-}
-
-// AddEscrows returns some escrows, followed by those of more that are for other pieces of the deals. It checks the latter.
-func (c Ceremony) AddEscrows(deals, escrows [][]byte, more ...[]byte) ([][]byte, error) {
-	escrows = slices.Clone(escrows)
-	for _, escrow := range more {
-		if len(escrow) != escrowSize {
-			return nil, fmt.Errorf("an escrow has %d bytes, want %d", len(escrow), escrowSize)
-		}
-		if findEscrow(escrows, escrow[:escrowNameSize]) != nil {
-			continue
-		}
-		i := slices.IndexFunc(deals, func(deal []byte) bool { return bytes.HasSuffix(deal[:min(len(deal), dealHeaderSize)], escrow[:8]) })
-		if i < 0 {
-			return nil, errors.New("an escrow is for none of the deals")
-		}
-		if err := c.CheckEscrow(deals[i], binary.BigEndian.Uint64(escrow[8:]), escrow); err != nil {
-			return nil, err
-		}
-		escrows = append(escrows, escrow)
-	}
-	return escrows, nil
 }
 
 // CheckEscrow returns nil if an escrow gives keeper id its piece of a deal.

@@ -30,11 +30,10 @@ func TestOnlyAnEscrowThatGivesThePieceIsAccepted(t *testing.T) {
 	if _, _, err := c.Finish(absent, identityOf(absent), deals); err == nil {
 		t.Fatal("the piece is not spoilt")
 	}
-	escrows, err := c.AddEscrows(deals, nil, sound, sound)
-	if err != nil || len(escrows) != 1 {
-		t.Fatalf("%d escrows are kept: %v", len(escrows), err)
+	if err := c.CheckEscrow(deals[0], absent, sound); err != nil {
+		t.Fatal(err)
 	}
-	next, share, err := c.Finish(absent, identityOf(absent), deals, escrows...)
+	next, share, err := c.Finish(absent, identityOf(absent), deals, sound)
 	if err != nil || next.CheckConfirmation(absent, next.Confirm(share)) != nil {
 		t.Errorf("the escrow gives no share: %v", err)
 	}
@@ -54,7 +53,7 @@ func TestOnlyAnEscrowThatGivesThePieceIsAccepted(t *testing.T) {
 		unsound = append(unsound, flipped)
 	}
 	for i, escrow := range unsound {
-		if _, err := c.AddEscrows(deals, nil, escrow); err == nil || c.CheckEscrow(deals[0], absent, escrow) == nil {
+		if c.CheckEscrow(deals[0], absent, escrow) == nil {
 			t.Errorf("unsound escrow %d is accepted", i)
 		}
 	}

@@ -1,5 +1,7 @@
 # A bad dealer left a sound keeper no share
 
+> **Later:** A change's deals are [on the record](logged-deals.md). There are no complaints, and keepers fetch no handover from each other.
+
 **Found by** a model, while it fixed [bug 89b](bug-89b-false-news-kept-hosts-unpaid.md).
 
 **How it showed.** One of four keepers spoilt another's piece, and rejected every handover without its deal. The change went through with that deal, after which no seed could be made without the faulty keeper.

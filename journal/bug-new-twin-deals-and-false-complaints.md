@@ -1,4 +1,6 @@
-# Open: a twin deal spoils stored handovers, and false complaints block a change
+# A twin deal spoils stored handovers, and false complaints block a change
+
+> **Later:** A change's deals are [on the record](logged-deals.md). There are no complaints, and keepers fetch no handover from each other.
 
 **Found by** a model tester, on real processes with a mock in front of one keeper of five. No fix was tried for either, as no time was left to test one. The ways out in the README come from reading the code, and were not run.
 

@@ -1,5 +1,7 @@
 # Founding, changing the keepers, and restoring
 
+> **Later:** A change's deals are [on the record](logged-deals.md). There are no complaints, and keepers fetch no handover from each other.
+
 > **Later:** An expired certificate no longer needs the founding exchange, since [nodes check no dates](certificates.md).
 
 > **Later:** A backup now holds the log too, and a refounding [replays it](backup-before-money.md).

@@ -38,7 +38,8 @@ var hashers = map[string]hasher{
 		return hash
 	}),
 	"succession":  signed(func(id []byte, s *pb.Succession) []byte { return SuccessionHash(id, 2, s.GetKey()) }),
-	"instruction": signed(InstructionHash), "enrolment": signed(EnrolmentHash), "prepared": signed(PreparedHash),
+	"instruction": signed(InstructionHash), "enrolment": signed(EnrolmentHash),
+	"prepared":         signed(func(network []byte, r *pb.Roster) []byte { return PreparedHash(network, r, nil) }),
 	"appointment":      signed(func(id []byte, s *pb.Succession) []byte { return AppointmentHash(id, s.GetKey()) }),
 	"recovered":        signed(func(id []byte, s *pb.Succession) []byte { return RecoveredHash(id, 2, s.GetKey()) }),
 	"countersignature": signed(func(id []byte, o *pb.Order) []byte { return CountersignatureHash(OrderHash(id, o)) }),

@@ -36,9 +36,14 @@ func RecoveredHash(network []byte, n int, key []byte) []byte {
 	return canon.New("recovered").Bytes(SuccessionHash(network, n, key)).Sum()
 }
 
-// PreparedHash returns what the group key signs, with a roster's own shares, to show that keepers hold those.
-func PreparedHash(network []byte, r *pb.Roster) []byte {
-	return canon.New("prepared").Bytes(network).Bytes(RosterHash(r)).Sum()
+// PreparedHash returns what the group key signs, with a roster's own shares, to show that its dealing gives keepers those.
+// Before rules 7 there is no dealing.
+func PreparedHash(network []byte, r *pb.Roster, d *pb.Dealing) []byte {
+	f := canon.New("prepared").Bytes(network).Bytes(RosterHash(r))
+	if d != nil {
+		f = f.Bytes(wholeHash((&pb.Dealing{OldCommits: d.GetOldCommits(), Deals: d.GetDeals()}).ProtoReflect()))
+	}
+	return f.Sum()
 }
 
 // NeedsPrepared reports whether the signed order of a new roster needs the keepers' word that they hold its shares. Without it a thief could

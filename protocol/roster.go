@@ -54,3 +54,7 @@ func CheckChange(from, to []*pb.Keeper) error {
 	}
 	return nil
 }
+
+// ErrNoDealing is why keepers cannot change under rules whose orders carry no deals.
+var ErrNoDealing = pb.Refuse(pb.Reason_REASON_CONFLICT, "this release changes keepers only under rules %d: activate those first, "+
+	"with `assay upgrade activate`. If too few keepers run for that, remove the others with the earlier release", Version7)

@@ -210,20 +210,22 @@ func loadIdentity(config Config) (*keys.Identity, *pb.Keeper, error) {
 		return nil, nil, err
 	}
 	// A keeper that joined later, or has shared the key anew, has no share of the first roster.
-	share, err := config.Keys.ShareOrRemake(identity, config.Genesis.GetRoster())
+	share, err := config.Keys.ShareOrRemake(identity, config.Genesis.GetRoster(), nil)
 	if err == nil && share.Index != identity.ID() {
 		err = fmt.Errorf("%s holds the seed share of keeper %d, not of keeper %d", config.Keys, share.Index, identity.ID())
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !mayFetchHandover(config, identity) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !mayGetShareLater(config, identity) {
 		return nil, nil, err
 	}
 	return identity, listing, nil
 }
 
-// mayFetchHandover reports whether the keeper's handover of the first roster is damaged, and others may have a copy.
-func mayFetchHandover(config Config, identity *keys.Identity) bool {
-	_, err := config.Keys.OpenHandover(identity, config.Genesis.GetRoster())
-	return err != nil && !errors.Is(err, fs.ErrNotExist) && len(config.Network.GetKeepers()) > 1
+// mayGetShareLater reports whether a keeper with a damaged share of the first roster can run: the genesis has the deals, or
+// its own copy of them is damaged too, and other keepers can deal anew.
+func mayGetShareLater(config Config, identity *keys.Identity) bool {
+	_, err := config.Keys.OpenHandover(identity, config.Genesis.GetRoster(), nil)
+	damaged := err != nil && !errors.Is(err, fs.ErrNotExist)
+	return damaged && (config.Genesis.GetDealing() != nil || len(config.Network.GetKeepers()) > 1)
 }
 
 // openRecord makes the parts that keep the record.
@@ -239,6 +241,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		return err
 	}
 	k.shares = &members.Shares{Keys: k.config.Keys, Identity: k.identity, Damaged: k.metrics.DamagedShares.Inc}
+	k.shares.Dealing = func(roster *pb.Roster) *pb.Dealing { return k.core.View().DealingOf(roster) }
 	k.openBulletins()
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,

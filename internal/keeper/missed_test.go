@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,36 +16,33 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// leaveOnlyStrangers replaces two of five keepers while keeper 3 is down, and then stops all but the newcomers, 6 and 7.
-// It returns the share from which keeper 4 dealt last.
-func leaveOnlyStrangers(c *keepertest.Cluster) beacon.Share {
+// leaveOnlyStrangers replaces two of five keepers while keeper 3 is down, calls then, and stops all but the newcomers, 6 and 7.
+func leaveOnlyStrangers(c *keepertest.Cluster, then func()) {
 	c.Stop(3)
 	c.Leader()
 	c.Change(1, 6)
 	c.Start(6)
 	awaitMembers(c, []uint64{2, 3, 4, 5, 6}, 2, 4, 5, 6)
 	c.Stop(1)
-	share := get(c.Layout.Keys(4).Share(c.Status(4).GetRoster()))
 	c.Change(2, 7)
 	c.Start(7)
 	awaitMembers(c, []uint64{3, 4, 5, 6, 7}, 4, 5, 6, 7)
-	for _, id := range []uint64{2, 4, 5} {
-		c.Stop(id)
-	}
-	return share
+	c.Stop(2)
+	then()
+	c.Stop(4)
+	c.Stop(5)
 }
 
 func TestAKeeperThatKnowsNoneOfTheLivingMakesAMajorityWithThem(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
-	leaveOnlyStrangers(c)
+	leaveOnlyStrangers(c, func() {})
 	c.Start(3)
 	c.Until("keeper 3 is heard", func() bool { return slices.Contains(c.Status(6).GetLive(), 3) })
 	// A keeper that has restarted makes no bare majority without that.
@@ -55,30 +51,22 @@ func TestAKeeperThatKnowsNoneOfTheLivingMakesAMajorityWithThem(t *testing.T) {
 	c.Leader()
 }
 
-// The newcomers hold what they would if a dealer had spoilt keeper 3's piece, and given a sound escrow.
-func TestKnownIssueABadPieceKeepsOutAKeeperThatKnowsNoneOfTheLiving(t *testing.T) {
+func TestABadPieceKeepsOutNoKeeperThatKnowsNoneOfTheLiving(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	const enough = 3 * time.Second // for 15 introductions
 	c := keepertest.New(t, keepertest.Options{Keepers: 5})
-	share := leaveOnlyStrangers(c)
-	for _, id := range []uint64{6, 7} {
-		h := get(c.Layout.Keys(id).Handover(c.Answer(id).GetRoster()))
-		for i, deal := range h.GetDeals() {
-			if get(keys.Ceremony(h.GetRoster(), h.GetOldCommits()).Check(deal)) == 4 {
-				h.Deals[i] = spoilPiece(deal, share, 4)
-			}
-		}
-		get(get(c.Layout.Keys(3).Identity()).Open(h))
-		get(0, c.Layout.Keys(id).ReplaceHandover(h))
-	}
-	c.Start(3)
-	start, heard := time.Now(), false
-	c.Until("keeper 3 is heard, or has had its time", func() bool {
-		heard = slices.Contains(c.Answer(6).GetLive(), 3)
-		return heard || time.Since(start) > enough
+	leaveOnlyStrangers(c, func() {
+		before := c.Status(6).GetRoster()
+		orderWithABadPiece(t, c, before.GetKeepers(), 3, 4, 5, 6)
+		c.Until("the newcomers have that roster", func() bool {
+			return min(c.Status(6).GetRoster().GetGeneration(), c.Status(7).GetRoster().GetGeneration()) > before.GetGeneration()
+		})
 	})
-	knownbug.Want(t, heard, "an escrow has keeper 3's share, and it stays out")
+	c.Start(3)
+	c.Until("keeper 3 is heard", func() bool { return slices.Contains(c.Answer(6).GetLive(), 3) })
+	signature := ed25519.Sign(c.Operator.Key, protocol.VouchHash(c.Operator.Network, 3, c.Answer(3).GetStartId()))
+	get(c.Client.At(3).Vouch(t.Context(), &pb.VouchRequest{Signature: signature}))
+	awaitMembers(c, []uint64{3, 4, 5, 6, 7}, 3, 6, 7)
 }
 
 func TestAStrangersRosterCountsOnlyIfTheKeepersHaveDealtForIt(t *testing.T) {

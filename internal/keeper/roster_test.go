@@ -53,7 +53,7 @@ func TestKeeperIsReplacedMidEpochAndOldSharesAreDestroyed(t *testing.T) {
 	c.Vote(e, c.Hosts...)
 	c.RunTo(3, pb.Phase_PHASE_WORK)
 	for id := uint64(2); id <= 4; id++ {
-		if got := secretsOf(c, id); !slices.Equal(got, []string{"handover 2", "share 2"}) {
+		if got := secretsOf(c, id); !slices.Equal(got, []string{"share 2"}) {
 			t.Errorf("keeper %d holds %v", id, got)
 		}
 	}
@@ -95,7 +95,7 @@ func TestKeeperThatWasDownFindsALeaderItNeverKnewAndGetsItsShare(t *testing.T) {
 	}
 	c.Start(1)
 	awaitMembers(c, members, 1)
-	if got := secretsOf(c, 1); !slices.Equal(got, []string{"handover 2", "share 2"}) {
+	if got := secretsOf(c, 1); !slices.Equal(got, []string{"share 2"}) {
 		t.Errorf("keeper 1 holds %v", got)
 	}
 	c.Stop(members[1])
@@ -115,7 +115,7 @@ func TestKeeperThatIsGoneIsReplacedAndItsIDIsNeverReused(t *testing.T) {
 	c.Change(3, 0)
 	c.Change(3, 0)
 	awaitMembers(c, []uint64{1, 2}, 1, 2)
-	if got := secretsOf(c, 2); !slices.Equal(got, []string{"handover 2", "share 2"}) {
+	if got := secretsOf(c, 2); !slices.Equal(got, []string{"share 2"}) {
 		t.Errorf("after a failed change and a good one, keeper 2 holds %v", got)
 	}
 	c.Change(0, 5)

@@ -123,6 +123,7 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 		ID: k.ID(), Network: k.config.Network, FirstRoster: k.config.Genesis.GetRoster(), Dial: k.config.Dial, OnRoster: k.config.OnRoster,
 		Data: k.config.Data, TrustsLoneDisk: len(members.Named(k.ID(), k.config.Network, k.config.Keys)) == 1,
 		Export: k.core.Export, Replica: k.replica, Peers: k.peers, Proofs: k.proofs, Shares: k.shares, Latest: k.latest, Health: k.health, Logger: k.log,
+		Submit: func(word *pb.Command) { k.core.SubmitOwn(word, func(bool) {}) },
 	}, mux)
 	k.prover, err = prover.New(prover.Config{
 		Network: k.config.Network, ID: k.ID(), Key: k.identity.Signing, SignShare: k.shares.Sign,

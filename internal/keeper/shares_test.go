@@ -7,11 +7,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -45,10 +48,11 @@ func TestAZeroedShareIsMadeAgain(t *testing.T) {
 	c.Change(3, 0)
 	awaitMembers(c, []uint64{1, 2}, 1, 2)
 	c.Stop(3)
-	// Keeper 1 still has its handover. Keeper 2 must fetch that too.
-	for id, pattern := range map[uint64]string{1: "share-2.key", 2: "*-2*"} {
+	// The order is in a settled epoch, so the deals come from the checkpoint.
+	c.Play()
+	for id := uint64(1); id <= 2; id++ {
 		c.Stop(id)
-		for _, path := range get(filepath.Glob(c.Layout.Keys(id).Path(pattern))) {
+		for _, path := range get(filepath.Glob(c.Layout.Keys(id).Path("*-2*"))) {
 			get(0, os.WriteFile(path, make([]byte, 100), 0o600))
 		}
 		c.Start(id)
@@ -83,7 +87,7 @@ func TestAFounderWhoseShareAndHandoverAreDamagedStarts(t *testing.T) {
 	if c.Answer(1).GetHoldsShare() {
 		t.Error("it says that it has a share")
 	}
-	// These keepers were dealt their shares, so there are no deals to fetch until the next change.
+	// These keepers were dealt their shares, so there are no deals until the next change.
 	c.Change(0, 4)
 	c.Start(4)
 	awaitMembers(c, []uint64{1, 2, 3, 4}, 1, 2, 3, 4)
@@ -103,4 +107,40 @@ func TestAStartDestroysAShareThatACrashLeftCondemned(t *testing.T) {
 	if left, text := get(filepath.Glob(share+"*")), get(io.ReadAll(blocks)); len(left) > 0 || len(bytes.Trim(text, "\x00")) > 0 {
 		t.Errorf("%v are left, and the share's blocks hold %q", left, text)
 	}
+}
+
+// The earlier release ordered a fourth keeper, and stored the deals with the first three alone.
+func TestANewcomerFromBeforeRules7JoinsWithACopyOfTheHandover(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, From: keepertest.BooksOfRules(t, protocol.Version6)})
+	invitation, await := c.Invite(4)
+	entry := get(get(invitation.Client()).Introduce(t.Context(), new(pb.IntroduceRequest))).GetKeeper()
+	entry.Id = 4
+	first := c.Genesis.GetRoster()
+	next := &pb.Roster{Generation: 2, Keepers: append(slices.Clone(first.GetKeepers()), entry)}
+	var deals [][]byte
+	for id := uint64(1); id <= 2; id++ {
+		deals = append(deals, get(keys.Ceremony(next, first.GetCommits()).Reshare(get(c.Layout.Keys(id).Share(first)), rand.Reader)))
+	}
+	handover := get(keys.NewHandover(next, first.GetCommits(), deals))
+	for id := uint64(1); id <= 3; id++ {
+		get(0, c.Layout.Keys(id).SaveHandover(handover))
+	}
+	now := get(c.Client.GetSettings(t.Context(), new(pb.GetSettingsRequest)))
+	order := &pb.Order{Id: "add", Epoch: 1, SeenIndex: now.GetIndex(), Roster: handover.GetRoster()}
+	get(c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)}))
+	// To repeat the command only gives the newcomer its files.
+	_, _, err := c.AsOperator().ChangeKeepers(t.Context(), operator.Change{Join: &invitation, Authority: c.Authority, Genesis: c.Genesis})
+	get(0, err)
+	await()
+	c.Start(4)
+	c.Until("the next rules are ordered", func() bool { return failure(c.AsOperator().Activate(t.Context(), 0, time.Second)) == nil })
+	c.Play()
+	name := keys.HandoverName(handover.GetRoster())
+	get(0, os.WriteFile(c.Layout.Keys(4).Path(name), get(os.ReadFile(c.Layout.Keys(2).Path(name))), 0o600))
+	awaitMembers(c, []uint64{1, 2, 3, 4}, 1, 2, 3, 4)
+	c.Stop(1)
+	c.Leader()
+	c.Play()
 }

@@ -116,6 +116,8 @@ func Speaker(cmd *pb.Command) (keeper uint64, names bool) {
 		return kind.Share.GetKeeper(), true
 	case *pb.Command_Join:
 		return kind.Join.GetKeeper(), true
+	case *pb.Command_Confirmation:
+		return kind.Confirmation.GetKeeper(), true
 	case *pb.Command_Closing:
 		return kind.Closing.GetKeeper(), true
 	case *pb.Command_Backup:

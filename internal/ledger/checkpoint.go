@@ -61,7 +61,7 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin func(class string) *p
 		Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
 		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin(protocol.MainClass), Module: l.nextModule, PaymentsKey: l.paymentsKey,
-		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster,
+		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster, Dealing: l.dealing, NextDealing: l.nextDealing,
 		Backups: l.backups.selfListed, BackupsClosed: l.backups.closed, ListedBackups: l.backups.listed, BackupWords: l.backups.words,
 		Orders: l.orders, Cutoffs: l.lastingCutoffs(next), Usage: l.usage, FormerGrants: l.lastingFormerGrants(),
 		Grants: l.grants, Recovery: l.recovery, PayoutDelayMs: l.payoutDelayMs, AddressKeys: l.addressKeys, Classes: withOrigins(l.nextClasses, origin),

@@ -90,7 +90,7 @@ func Summarize(o *pb.Order, past *pb.PastOrder, stamp int64) *pb.OrderSummary {
 }
 
 // bulky are the fields that a summary leaves out, of an order and of the messages in it.
-var bulky = []protoreflect.Name{"transfers", "leave_out", "module", "modules", "recall"}
+var bulky = []protoreflect.Name{"transfers", "leave_out", "module", "modules", "recall", "dealing"}
 
 func copyBriefly(to, from proto.Message) {
 	from.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {

@@ -154,7 +154,10 @@ func kindsOfCommand() []kindOfCommand {
 		{"params at once", withDebit(func(_ *keyring, _ protocol.Signer, o *pb.Order) { o.Params, o.AtOnce = ledgertest.Params(), true }), operator},
 		{"hold", withDebit(func(_ *keyring, _ protocol.Signer, o *pb.Order) { o.HoldEpoch = new(uint64(9)) }), operator},
 		{"release", withDebit(func(_ *keyring, _ protocol.Signer, o *pb.Order) { o.HoldEpoch = new(uint64) }), operator},
-		{"roster", withDebit(func(_ *keyring, _ protocol.Signer, o *pb.Order) { o.Roster = ledgertest.Roster(2, 4) }), operator},
+		{"roster", withDebit(func(k *keyring, _ protocol.Signer, o *pb.Order) {
+			o.Roster = ledgertest.Roster(2, 4)
+			o.Dealing = ledgertest.DealingFor(k.Open(), o.GetRoster())
+		}), operator},
 		{"payments key", withDebit(func(_ *keyring, by protocol.Signer, o *pb.Order) { o.PaymentsKey = by.SigningKey() }), operator},
 		{"revocation", withDebit(func(_ *keyring, _ protocol.Signer, o *pb.Order) { o.PaymentsKey = []byte{} }), operator},
 		{"operator's next key", withDebit(func(k *keyring, by protocol.Signer, o *pb.Order) {

@@ -228,6 +228,8 @@ func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 		return s.planShare(kind.Share)
 	case *pb.Command_Join:
 		return s.planJoin(kind.Join)
+	case *pb.Command_Confirmation:
+		return s.planConfirmation(kind.Confirmation), nil
 	case *pb.Command_Backup:
 		return s.planBackup(kind.Backup)
 	case *pb.Command_Readiness:

@@ -47,7 +47,7 @@ func (v Verifier) verifyPrepared(o *pb.Order) error {
 	if len(o.GetPrepared()) == 0 {
 		return nil
 	}
-	return protocol.CheckGroupSignature(v.network, protocol.PreparedHash(v.id, o.GetRoster()), o.GetPrepared())
+	return protocol.CheckGroupSignature(v.network, protocol.PreparedHash(v.id, o.GetRoster(), o.GetDealing()), o.GetPrepared())
 }
 
 func (s *state) planTakeover(o *pb.Order) (change, error) {

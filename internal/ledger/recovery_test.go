@@ -80,8 +80,9 @@ func (g *guardedNet) recovered() *pb.Command {
 func (g *guardedNet) removeLastKeeper(prepared bool) ledger.Result {
 	inForce := g.Open().Roster()
 	o := &pb.Order{Roster: ledgertest.Roster(inForce.GetGeneration()+1, len(inForce.GetKeepers())-1)}
+	o.Dealing = ledgertest.DealingFor(g.Open(), o.GetRoster())
 	if prepared {
-		o.Prepared = g.groupKey.Sign(protocol.PreparedHash(g.Operator.Network, o.GetRoster()))
+		o.Prepared = g.groupKey.Sign(protocol.PreparedHash(g.Operator.Network, o.GetRoster(), o.GetDealing()))
 	}
 	return g.Post(orderBy(g.Net, g.Operator, o))
 }
@@ -193,7 +194,7 @@ func TestALostRecoveryKeyIsReplacedAfterItsDelay(t *testing.T) {
 func TestGuardedKeepersChangeOnceInADelayAndOnlyWithTheirShares(t *testing.T) {
 	g := newGuardedNet(t)
 	wantRefusal(t, g.removeLastKeeper(false), pb.Reason_REASON_MALFORMED)
-	junk := &pb.Order{Roster: ledgertest.Roster(2, 5), Prepared: g.groupKey.Sign(protocol.PreparedHash(g.Operator.Network, ledgertest.Roster(2, 4)))}
+	junk := &pb.Order{Roster: ledgertest.Roster(2, 5), Prepared: g.groupKey.Sign(protocol.PreparedHash(g.Operator.Network, ledgertest.Roster(2, 4), nil))}
 	wantRefusal(t, g.Post(orderBy(g.Net, g.Operator, junk)), pb.Reason_REASON_BAD_SIGNATURE)
 	accept(t, g.removeLastKeeper(true))
 	wantRefusal(t, g.removeLastKeeper(true), pb.Reason_REASON_LIMIT)

@@ -59,17 +59,17 @@ func checkShares(r, inForce *pb.Roster) error {
 }
 
 // orderRoster carries out an order's roster, which checkRoster has passed.
-func (l *Ledger) orderRoster(r *pb.Roster) {
+func (l *Ledger) orderRoster(r *pb.Roster, dealing *pb.Dealing) {
 	addsKeeper := len(protocol.KeepersNotIn(r.GetKeepers(), l.roster.GetKeepers())) > 0
 	switch {
 	case protocol.IsProposal(r): // it is on the record, and that is all
 	case r.GetGeneration() == l.roster.GetGeneration():
 		l.replaceOperator(r)
 	case addsKeeper: // guard: await-newcomer
-		l.nextRoster = r
+		l.nextRoster, l.nextDealing = r, dealing
 		l.revise()
 	default:
-		l.putInForce(r)
+		l.putInForce(r, dealing)
 	}
 }
 
@@ -78,13 +78,14 @@ func (l *Ledger) replaceOperator(r *pb.Roster) {
 	l.roster = r
 	l.noteOperator()
 	if l.nextRoster != nil {
-		l.nextRoster = &pb.Roster{Generation: l.nextRoster.GetGeneration()}
+		l.nextRoster, l.nextDealing = &pb.Roster{Generation: l.nextRoster.GetGeneration()}, nil
 	}
 }
 
-func (l *Ledger) putInForce(r *pb.Roster) {
+func (l *Ledger) putInForce(r *pb.Roster, dealing *pb.Dealing) {
 	l.noteKeepers(r)
 	l.roster, l.nextRoster = r, nil
+	l.dealing, l.nextDealing = dealing, nil
 	l.readiness.keepers = listedIn(r, l.readiness.keepers)
 	l.backups.keepWordsOf(r)
 	// Shares of two generations do not combine, so any signing starts again.
@@ -103,7 +104,7 @@ func (s *state) planJoin(j *pb.Join) (change, error) {
 	next := proto.CloneOf(s.nextRoster)
 	next.Successions = s.roster.GetSuccessions()
 	return func(l *Ledger) {
-		l.putInForce(next)
+		l.putInForce(next, l.nextDealing)
 		l.cutOff(keepersSubject)
 	}, nil
 }

@@ -97,7 +97,8 @@ func TestAChangeIsRefusedIfAJoinHasMadeItOneOfTwoKeepers(t *testing.T) {
 
 func TestAnUndoThatAJoinOvertakesIsVoid(t *testing.T) {
 	n := awaitingKeeper(t)
-	undo := n.Operator.Order(&pb.Order{Id: "undo", Epoch: 1, SeenIndex: n.Open().Index(), Roster: ledgertest.Roster(3, 3)})
+	roster := ledgertest.Roster(3, 3)
+	undo := n.Operator.Order(&pb.Order{Id: "undo", Epoch: 1, SeenIndex: n.Open().Index(), Roster: roster, Dealing: ledgertest.DealingFor(n.Open(), roster)})
 	equal(t, "the join counts", join(n, 4, 2), true)
 	for range 2 {
 		wantRefusal(t, n.Log(&pb.Command{Kind: &pb.Command_Order{Order: undo}})[0], pb.Reason_REASON_CONFLICT)

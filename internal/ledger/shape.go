@@ -26,7 +26,7 @@ func checkShape(cmd *pb.Command) error {
 		return cmp.Or(checkKey(kind.Goodbye.GetHost()), checkPause(kind.Goodbye), checkMove(kind.Goodbye))
 	case *pb.Command_Ruling:
 		return checkRulingShape(kind.Ruling)
-	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Backup, *pb.Command_Readiness, *pb.Command_Closing:
+	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Confirmation, *pb.Command_Backup, *pb.Command_Readiness, *pb.Command_Closing:
 		return nil
 	case *pb.Command_Heartbeat:
 		if h := kind.Heartbeat; h.GetSince() < 0 || h.GetSince() > h.GetUntil() {

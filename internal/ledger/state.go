@@ -26,6 +26,8 @@ type state struct {
 
 	roster     *pb.Roster
 	nextRoster *pb.Roster
+	// dealing and nextDealing give those rosters' keepers their shares. Each is replaced whole, and may be nil.
+	dealing, nextDealing *pb.Dealing
 	// signers is set as the state is published.
 	signers    *signers
 	nextParams *pb.Params
@@ -104,6 +106,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.nextRoster, l.backups = from.GetNextRoster(), backupsOf(from)
 	l.grants, l.usage, l.recovery = from.GetGrants(), from.GetUsage(), from.GetRecovery()
 	l.formerGrants = from.GetFormerGrants()
+	l.dealing, l.nextDealing = from.GetDealing(), from.GetNextDealing()
 	l.readiness.keepers = from.GetReadyKeepers()
 	l.nextClasses, l.origin = from.GetClasses(), from.GetTableOrigin()
 	l.summary = &pb.Epoch{

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // candidate is a keeper that waits to be set up.
@@ -70,6 +71,14 @@ func Found(ctx context.Context, layout setup.Layout, plan setup.Plan, invitation
 	candidates, handover, err := generate(ctx, invitations)
 	if err != nil {
 		return nil, err
+	}
+	undealt := plan.Genesis
+	plan.Genesis = func(roster *pb.Roster) (*pb.Checkpoint, error) {
+		genesis, err := undealt(roster)
+		if genesis.GetVersion() >= protocol.Version7 {
+			genesis.Dealing = keys.DealingOf(handover)
+		}
+		return genesis, err
 	}
 	founded, err := layout.Charter(plan, handover.GetRoster())
 	if err != nil {

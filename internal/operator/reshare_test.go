@@ -187,28 +187,3 @@ func TestADealerThatCannotBeReachedIsNotBlamedForItsDeal(t *testing.T) {
 		}
 	})
 }
-
-func TestAKeeperThatHangsAfterItsDealIsWaitedForOnce(t *testing.T) {
-	current, next, deals := removeLast(t, []uint64{1, 2, 3, 4, 5})
-	timedOut := pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no answer")
-	for i, hung := range next.GetKeepers() {
-		waits := 0
-		escrow := func(h *pb.Handover, _ []*pb.Keeper) (*pb.Handover, error) {
-			if !uses(h, deals[i]) {
-				return h, nil
-			}
-			waits++
-			return h, unprovenDeal{hung.GetId(), timedOut}
-		}
-		handover, err := chooseHandover(current, next, deals, escrow, func(k *pb.Keeper, _ *pb.Handover) error {
-			if k.GetId() != hung.GetId() {
-				return nil
-			}
-			waits++
-			return timedOut
-		})
-		if err != nil || uses(handover, deals[i]) || waits != 1 {
-			t.Errorf("keeper %d was waited for %d times, and the change gave %v", hung.GetId(), waits, err)
-		}
-	}
-}

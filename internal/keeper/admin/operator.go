@@ -6,7 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"sync"
+	"slices"
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/keeper/health"
@@ -33,8 +33,6 @@ type Service struct {
 	VouchForDisk func(ctx context.Context, snapshot []byte) error
 	// PostOrder returns nil once an order has been carried out, now or earlier.
 	PostOrder func(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error)
-
-	storing sync.Mutex
 }
 
 func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
@@ -69,6 +67,9 @@ func (s *Service) checkProposal(ctx context.Context, next *pb.Roster, signature 
 	if !protocol.Extends(next.GetSuccessions(), settings.GetRoster().GetSuccessions()) {
 		return nil, pb.Refuse(pb.Reason_REASON_WRONG_KEY, "the proposal is signed by a key that is no longer the operator's")
 	}
+	if protocol.RulesOf(settings.GetEpoch()) < protocol.Version7 {
+		return nil, protocol.ErrNoDealing
+	}
 	if want := protocol.NextGeneration(settings.GetRoster(), settings.GetNextRoster()); next.GetGeneration() != want {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "the next roster is generation %d, not %d", want, next.GetGeneration())
 	}
@@ -98,13 +99,6 @@ func (s *Service) Reshare(ctx context.Context, r *pb.ReshareRequest) (*pb.Reshar
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this keeper has no seed share to deal: %v", err)
 	}
 	ceremony := keys.Ceremony(r.GetRoster(), current.GetCommits())
-	if len(r.GetComplaint()) > 0 {
-		answer, err := ceremony.Answer(share, r.GetComplainant(), r.GetComplaint())
-		if err != nil {
-			return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
-		}
-		return &pb.ReshareResponse{Answer: answer}, nil
-	}
 	if len(r.GetDeal()) > 0 {
 		escrow, err := ceremony.Escrow(share, r.GetDeal(), r.GetAbsent())
 		if err != nil {
@@ -121,54 +115,30 @@ func (s *Service) Reshare(ctx context.Context, r *pb.ReshareRequest) (*pb.Reshar
 	return &pb.ReshareResponse{Deal: deal}, nil
 }
 
+// Prepare stores nothing that gives a share: only the deals in the operator's order count, whoever else repeats this call with others.
 func (s *Service) Prepare(ctx context.Context, r *pb.PrepareRequest) (*pb.PrepareResponse, error) {
-	next := r.GetHandover().GetRoster()
-	if _, err := s.checkProposal(ctx, next, r.GetSignature()); err != nil {
+	h := r.GetHandover()
+	next := h.GetRoster()
+	proposed := &pb.Roster{Generation: next.GetGeneration(), Keepers: next.GetKeepers(), Successions: next.GetSuccessions()}
+	current, err := s.checkProposal(ctx, proposed, r.GetSignature())
+	if err != nil {
 		return nil, err
 	}
-	if h := r.GetHandover(); r.GetWantsComplaint() {
-		complaint, err := keys.Ceremony(next, h.GetOldCommits()).Complain(s.Identity.ID(), keys.CeremonyIdentity(s.Identity.Signing), h.GetDeals())
-		if err != nil {
-			return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
-		}
-		return &pb.PrepareResponse{Complaint: complaint}, nil
+	if !slices.EqualFunc(h.GetOldCommits(), current.GetCommits(), bytes.Equal) {
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "the deals are not those of the roster in force")
 	}
-	share, err := s.Identity.Open(r.GetHandover())
+	share, err := s.Identity.Open(h)
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
 	}
-	if err := s.store(r.GetHandover()); err != nil {
-		return nil, err
+	// This shows a lone keeper, which is the only dealer, that it may still start alone once its network file names a second.
+	if len(current.GetKeepers()) == 1 {
+		if err := s.Keys.SaveHandover(h); err != nil {
+			return nil, serve.CannotStore(err)
+		}
 	}
-	prepared := share.Sign(protocol.PreparedHash(protocol.NetworkID(s.Network), next))
+	prepared := share.Sign(protocol.PreparedHash(protocol.NetworkID(s.Network), next, keys.DealingOf(h)))
 	return &pb.PrepareResponse{Confirmation: beacon.Group{Commits: next.GetCommits()}.Confirm(share), Prepared: prepared}, nil
-}
-
-// store adds a handover's escrows to those that are stored. The operator's signature does not cover them, so none is taken on trust or dropped.
-func (s *Service) store(h *pb.Handover) error {
-	trimmed, err := keys.TrimHandover(h)
-	if err != nil {
-		return pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
-	}
-	s.storing.Lock()
-	defer s.storing.Unlock()
-	stored, unreadable := s.Keys.Handover(h.GetRoster())
-	if unreadable != nil {
-		stored = trimmed
-		stored.Escrows = nil
-	}
-	all, err := keys.Ceremony(stored.GetRoster(), stored.GetOldCommits()).AddEscrows(stored.GetDeals(), stored.GetEscrows(), h.GetEscrows()...)
-	if err != nil {
-		return pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
-	}
-	if unreadable == nil && len(all) == len(stored.GetEscrows()) {
-		return nil
-	}
-	stored.Escrows = all
-	if err := s.Keys.ReplaceHandover(stored); err != nil {
-		return serve.CannotStore(err)
-	}
-	return nil
 }
 
 // ConfirmTakeover answers anybody. Its word is of use only to the recovery key, and nothing can make it untrue.

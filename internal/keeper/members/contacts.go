@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,6 +36,8 @@ const (
 	rosterPath = "/roster/1"
 	// rosterInForcePath gives the one in force, which during a change still has the keeper that leaves.
 	rosterInForcePath = "/roster-in-force/1"
+	// A keeper that has missed a change of roster asks the others every askInterval, and gives them askTimeout to answer.
+	askInterval, askTimeout = time.Second, 3 * time.Second
 )
 
 // Replica is the part of the replicated log that knows and changes its members.
@@ -58,6 +61,8 @@ type Config struct {
 	Dial map[uint64]string
 	// OnRoster, if set, is told of each later roster that this keeper is in, again until it returns nil.
 	OnRoster func(*pb.Roster) error
+	// Submit queues a word of this keeper's for the log.
+	Submit func(*pb.Command)
 	// Export reads an archived epoch.
 	Export func(number uint64, withOpenings bool, send func(*pb.ExportResponse) error) error
 
@@ -75,7 +80,7 @@ type Group struct {
 	Config
 	// adopted is the roster that the key folder and the network file are in step with.
 	adopted atomic.Pointer[pb.Roster]
-	// prepared is the last waiting roster for which the key folder has a handover that gives a share.
+	// prepared is the last waiting roster whose deals give this keeper a share.
 	prepared atomic.Pointer[pb.Roster]
 	// signed is the latest roster of the operator's that another keeper has shown, while this one is not up to date.
 	signed atomic.Pointer[pb.Roster]
@@ -98,7 +103,6 @@ func New(config Config, peerMux *http.ServeMux) *Group {
 	// The network file comes first, so that it can give a proxy's address.
 	g.learn(config.Network.GetKeepers())
 	g.learn(config.FirstRoster.GetKeepers())
-	peerMux.HandleFunc("GET "+handoverPath, g.serveHandover)
 	peerMux.HandleFunc("GET "+contactsPath, g.serveContacts)
 	peerMux.HandleFunc("GET "+rosterPath, g.serveRoster)
 	peerMux.HandleFunc("GET "+rosterInForcePath, g.serveRosterInForce)
@@ -111,6 +115,7 @@ func (g *Group) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		g.followAddresses, g.askForContacts, g.findFormerKeepers, g.trustLoneDisk, g.showRosters, g.followRoster, g.followShares, g.prepareShares,
+		g.confirmPieces,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

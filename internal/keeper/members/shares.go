@@ -14,6 +14,8 @@ import (
 type Shares struct {
 	Keys     keys.Folder
 	Identity *keys.Identity
+	// Dealing returns that of a roster on the record, or nil.
+	Dealing func(*pb.Roster) *pb.Dealing
 	// Damaged is called for each partial signature that does not verify.
 	Damaged func()
 
@@ -36,7 +38,7 @@ func (s *Shares) For(roster *pb.Roster) (beacon.Share, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	share, err := s.Keys.ShareOrRemake(s.Identity, roster)
+	share, err := s.Keys.ShareOrRemake(s.Identity, roster, s.Dealing(roster))
 	if err == nil {
 		s.held.Store(&heldShare{share, roster.GetGeneration()})
 	}

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -103,6 +104,7 @@ func (w *world) orderRoster(roster *pb.Roster) *ledger.Verified {
 	signer, seen := protocol.Signer{Network: w.id, Key: w.operator.key}, w.auditor.ledger.View()
 	order, err := w.verifier.Verify(&pb.Command{Kind: &pb.Command_Order{Order: signer.Order(&pb.Order{
 		Id: fmt.Sprint("keepers-", roster.GetGeneration()), Epoch: seen.Number(), SeenIndex: seen.Index(), Roster: proto.CloneOf(roster),
+		Dealing: ledgertest.DealingFor(seen, roster),
 	})}})
 	if err != nil {
 		w.fail("progress", "the change of keepers was refused: %v", err)

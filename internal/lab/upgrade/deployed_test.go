@@ -17,8 +17,8 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// deployedEpoch is the one in which the fixture "deployed" was stopped.
-const deployedEpoch = 5
+// The fixture "deployed" was stopped in deployedEpoch, before awaitedKeeper had joined.
+const deployedEpoch, awaitedKeeper = 5, 7
 
 // beside returns the path of another part of a fixture than its network.
 func (s stopped) beside(parts ...string) string {
@@ -39,6 +39,10 @@ func storeOf(t *testing.T, folder, prefix string) *buckettest.Server {
 
 // startDeployed starts the keepers with the backup and the bucket that the release had filled.
 func startDeployed(t *testing.T, s stopped) *network {
+	// The change that waits was ordered with no deals on the record, so its newcomer needs another keeper's.
+	for _, path := range glob(s.layout.Keys(1).Path("handover-*.pem")) {
+		check(t, os.WriteFile(s.layout.Keys(awaitedKeeper).Path(filepath.Base(path)), get(os.ReadFile(path)), 0o600))
+	}
 	store := storeOf(t, s.beside("bucket"), "")
 	return startKeepers(t, s.layout, s.atMs, func(c *keeper.Config) {
 		own := store.Open(t, "assay/epochs")

@@ -205,6 +205,9 @@ func (n *Net) WithProofs(entry *pb.Entry) *pb.Entry {
 func (n *Net) Order(o *pb.Order) ledger.Result {
 	n.tb.Helper()
 	o.Epoch, o.SeenIndex = n.Open().Number(), n.Open().Index()
+	if o.GetDealing() == nil {
+		o.Dealing = DealingFor(n.Open(), o.GetRoster())
+	}
 	return n.Post(&pb.Command{Kind: &pb.Command_Order{Order: n.Operator.Order(o)}})
 }
 

@@ -85,6 +85,9 @@ func (w *words) order(o *pb.Order, replaced *pb.Params) {
 	}
 	w.step(o.GetRecovery())
 	w.roster(o.GetRoster())
+	if d := o.GetDealing(); d != nil {
+		w.say("They get their shares of the group key from %d deals and %d escrows.", len(d.GetDeals()), len(d.GetEscrows()))
+	}
 	if o.GetParams() != nil {
 		if !bytes.Equal(protocol.ParamsHash(replaced), o.GetReplacesParams()) {
 			replaced = nil
@@ -95,7 +98,7 @@ func (w *words) order(o *pb.Order, replaced *pb.Params) {
 	rest := proto.CloneOf(o)
 	rest.Id, rest.Epoch, rest.SeenIndex, rest.Signer, rest.Signature = "", 0, 0, nil, nil
 	rest.Grants, rest.PaymentsKey, rest.HoldEpoch, rest.Recovery, rest.Roster = nil, nil, nil, nil, nil
-	rest.Params, rest.ReplacesParams, rest.SetsParams = nil, nil, 0
+	rest.Params, rest.ReplacesParams, rest.SetsParams, rest.Dealing = nil, nil, 0, nil
 	w.fields(rest)
 }
 

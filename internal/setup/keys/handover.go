@@ -46,21 +46,23 @@ func NewHandover(roster *pb.Roster, oldCommits, deals [][]byte) (*pb.Handover, e
 	return &pb.Handover{Version: handoverVersion, Roster: roster, OldCommits: oldCommits, Deals: deals}, nil
 }
 
-// TrimHandover returns a copy of a handover with only its escrows and what gives the shares.
-// No signature covers the rest, which could make it too large to pass on.
-func TrimHandover(h *pb.Handover) (*pb.Handover, error) {
-	given := h.GetRoster()
-	deals, err := Ceremony(given, h.GetOldCommits()).Counted(h.GetDeals())
-	if err != nil {
-		return nil, err
+// HandoverFor returns the part of a roster's dealing on the record that one keeper needs, or nil if there is no dealing.
+func HandoverFor(keeper uint64, roster *pb.Roster, d *pb.Dealing) *pb.Handover {
+	if d == nil {
+		return nil
 	}
-	roster := &pb.Roster{Generation: given.GetGeneration(), Commits: given.GetCommits()}
-	for _, k := range given.GetKeepers() {
-		known := proto.CloneOf(k)
-		known.ProtoReflect().SetUnknown(nil)
-		roster.Keepers = append(roster.Keepers, known)
+	h := &pb.Handover{Version: handoverVersion, Roster: roster, OldCommits: d.GetOldCommits(), Deals: d.GetDeals()}
+	for _, e := range d.GetEscrows() {
+		if e.GetKeeper() == keeper {
+			h.Escrows = append(h.Escrows, e.GetPiece())
+		}
 	}
-	return &pb.Handover{Version: h.GetVersion(), Roster: roster, OldCommits: h.GetOldCommits(), Deals: deals, Escrows: h.GetEscrows()}, nil
+	return h
+}
+
+// DealingOf returns a handover's deals as the record keeps them, with no escrows.
+func DealingOf(h *pb.Handover) *pb.Dealing {
+	return &pb.Dealing{OldCommits: h.GetOldCommits(), Deals: h.GetDeals()}
 }
 
 // Open returns the keeper's share from a handover, checked against its roster.
@@ -82,45 +84,35 @@ func (f Folder) SaveHandover(h *pb.Handover) error {
 	if err != nil {
 		return err
 	}
-	if err := writeBlock(f.Path(handoverName(h.GetRoster())), blockHandover, data); !errors.Is(err, fs.ErrExist) {
+	if err := writeBlock(f.Path(HandoverName(h.GetRoster())), blockHandover, data); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
 }
 
-// ReplaceHandover stores a handover in the place of any damaged one of its roster.
-func (f Folder) ReplaceHandover(h *pb.Handover) error {
-	if err := f.destroyIfPresent(handoverName(h.GetRoster())); err != nil {
-		return err
+// OpenHandover returns a keeper's share of a roster from its dealing on the record or, if that is nil, from the stored handover.
+func (f Folder) OpenHandover(keeper *Identity, roster *pb.Roster, logged *pb.Dealing) (beacon.Share, error) {
+	if logged != nil {
+		return keeper.Open(HandoverFor(keeper.ID(), roster, logged))
 	}
-	return f.SaveHandover(h)
-}
-
-// OpenHandover returns the share that the stored handover of a roster gives a keeper.
-func (f Folder) OpenHandover(keeper *Identity, roster *pb.Roster) (beacon.Share, error) {
-	handover, err := f.Handover(roster)
+	h, err := f.Handover(roster)
 	if err != nil {
 		return beacon.Share{}, err
 	}
-	return keeper.OpenFor(roster, handover)
-}
-
-// OpenFor is Open for a handover that must be of the given roster.
-func (i *Identity) OpenFor(roster *pb.Roster, h *pb.Handover) (beacon.Share, error) {
 	if !bytes.Equal(protocol.RosterHash(h.GetRoster()), protocol.RosterHash(roster)) {
 		return beacon.Share{}, errors.New("the handover is of another roster")
 	}
-	return i.Open(h)
+	return keeper.Open(h)
 }
 
-// ShareOrRemake reads a keeper's share of a roster. One that is missing or damaged
-// it makes from the handover, and stores. With no handover, the error is that of Share.
-func (f Folder) ShareOrRemake(keeper *Identity, roster *pb.Roster) (beacon.Share, error) {
+// ShareOrRemake reads a keeper's share of a roster. One that is missing or damaged it
+// makes as OpenHandover does, and stores. With no deals at all, the error is that of Share.
+func (f Folder) ShareOrRemake(keeper *Identity, roster *pb.Roster, logged *pb.Dealing) (beacon.Share, error) {
 	share, unreadable := f.Share(roster)
 	if unreadable == nil {
 		return share, nil
 	}
-	share, err := f.OpenHandover(keeper, roster)
+	share, err := f.OpenHandover(keeper, roster, logged)
 	if errors.Is(err, fs.ErrNotExist) {
 		return share, unreadable
 	}
@@ -135,7 +127,7 @@ func (f Folder) ShareOrRemake(keeper *Identity, roster *pb.Roster) (beacon.Share
 
 // Handover reads the handover of a roster. If there is none, the error matches fs.ErrNotExist.
 func (f Folder) Handover(roster *pb.Roster) (*pb.Handover, error) {
-	return load(f.Path(handoverName(roster)), parseHandover)
+	return load(f.Path(HandoverName(roster)), parseHandover)
 }
 
 func parseHandover(text []byte) (*pb.Handover, error) {
@@ -147,6 +139,7 @@ func parseHandover(text []byte) (*pb.Handover, error) {
 	return h, proto.Unmarshal(data, h)
 }
 
-func handoverName(roster *pb.Roster) string {
+// HandoverName returns the name of a roster's handover in a key folder.
+func HandoverName(roster *pb.Roster) string {
 	return fmt.Sprintf("handover-%d-%.8x.pem", roster.GetGeneration(), protocol.RosterHash(roster))
 }

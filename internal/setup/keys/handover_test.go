@@ -13,7 +13,7 @@ import (
 
 func TestRetireKeepsThePresentAndTheFutureAndFinishesAfterACrash(t *testing.T) {
 	folder, roster := Folder(t.TempDir()), &pb.Roster{Generation: 2}
-	kept := []string{handoverName(roster), "handover-3-00.pem", "share-2.key", SigningFile}
+	kept := []string{HandoverName(roster), "handover-3-00.pem", "share-2.key", SigningFile}
 	for _, name := range append([]string{"share-1.key", "handover-1-00.pem.old", "handover-2-00.pem"}, kept...) {
 		get(0, WriteNew(folder.Path(name), []byte("secret")))
 	}
@@ -30,7 +30,7 @@ func TestRetireKeepsThePresentAndTheFutureAndFinishesAfterACrash(t *testing.T) {
 
 func TestRetireSparesAKeptFileOfWhichACrashLeftASecondName(t *testing.T) {
 	folder, roster := Folder(t.TempDir()), &pb.Roster{Generation: 2}
-	kept := []string{handoverName(roster), "share-2.key"}
+	kept := []string{HandoverName(roster), "share-2.key"}
 	for _, name := range kept {
 		get(0, WriteNew(folder.Path(name), []byte("secret")))
 		get(0, os.Link(folder.Path(name), folder.Path("."+name+".DRAFT")))

@@ -29,7 +29,7 @@ func (f Folder) Retire(roster *pb.Roster) error {
 	if err != nil {
 		return err
 	}
-	kept := []string{handoverName(roster), shareName(roster.GetGeneration())}
+	kept := []string{HandoverName(roster), shareName(roster.GetGeneration())}
 	for _, name := range names {
 		generation, err := strconv.ParseUint(generationFile.FindStringSubmatch(name)[1], 10, 64)
 		if err == nil && generation <= roster.GetGeneration() && !slices.Contains(kept, name) && !isCondemned(name) {

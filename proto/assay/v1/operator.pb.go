@@ -23,8 +23,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The deals that give each keeper of a roster its seed share. It is kept in
-// keepers' key folders while the roster is in force, and never in the record.
+// The deals that give each keeper of a roster its seed share. A key folder has that of the first roster,
+// or of one that was ordered before rules 7. The record has later ones, as a Dealing.
 type Handover struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -562,9 +562,6 @@ type ReshareRequest struct {
 	Signature []byte  `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The order that puts that roster on the record. The keeper deals only once it has been carried out.
 	Proposal *Order `protobuf:"bytes,70,opt,name=proposal,proto3" json:"proposal,omitempty"`
-	// With a keeper's complaint of its deal, it answers that and deals nothing.
-	Complainant uint64 `protobuf:"varint,60000,opt,name=complainant,proto3" json:"complainant,omitempty"`
-	Complaint   []byte `protobuf:"bytes,60001,opt,name=complaint,proto3" json:"complaint,omitempty"`
 	// With a deal of its own, it gives the escrow of an absent keeper's piece, and deals nothing.
 	Absent        uint64 `protobuf:"varint,60002,opt,name=absent,proto3" json:"absent,omitempty"`
 	Deal          []byte `protobuf:"bytes,60003,opt,name=deal,proto3" json:"deal,omitempty"`
@@ -623,20 +620,6 @@ func (x *ReshareRequest) GetProposal() *Order {
 	return nil
 }
 
-func (x *ReshareRequest) GetComplainant() uint64 {
-	if x != nil {
-		return x.Complainant
-	}
-	return 0
-}
-
-func (x *ReshareRequest) GetComplaint() []byte {
-	if x != nil {
-		return x.Complaint
-	}
-	return nil
-}
-
 func (x *ReshareRequest) GetAbsent() uint64 {
 	if x != nil {
 		return x.Absent
@@ -652,11 +635,9 @@ func (x *ReshareRequest) GetDeal() []byte {
 }
 
 type ReshareResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Deal  []byte                 `protobuf:"bytes,1,opt,name=deal,proto3" json:"deal,omitempty"`
-	// To the complaint.
-	Answer        []byte `protobuf:"bytes,60000,opt,name=answer,proto3" json:"answer,omitempty"`
-	Escrow        []byte `protobuf:"bytes,60001,opt,name=escrow,proto3" json:"escrow,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deal          []byte                 `protobuf:"bytes,1,opt,name=deal,proto3" json:"deal,omitempty"`
+	Escrow        []byte                 `protobuf:"bytes,60001,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,13 +679,6 @@ func (x *ReshareResponse) GetDeal() []byte {
 	return nil
 }
 
-func (x *ReshareResponse) GetAnswer() []byte {
-	if x != nil {
-		return x.Answer
-	}
-	return nil
-}
-
 func (x *ReshareResponse) GetEscrow() []byte {
 	if x != nil {
 		return x.Escrow
@@ -713,13 +687,12 @@ func (x *ReshareResponse) GetEscrow() []byte {
 }
 
 type PrepareRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Handover  *Handover              `protobuf:"bytes,1,opt,name=handover,proto3" json:"handover,omitempty"`
-	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// Asks only for a complaint, from a keeper that has refused this handover.
-	WantsComplaint bool `protobuf:"varint,60000,opt,name=wants_complaint,json=wantsComplaint,proto3" json:"wants_complaint,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Handover *Handover              `protobuf:"bytes,1,opt,name=handover,proto3" json:"handover,omitempty"`
+	// That of the proposal, as in ReshareRequest.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PrepareRequest) Reset() {
@@ -766,20 +739,12 @@ func (x *PrepareRequest) GetSignature() []byte {
 	return nil
 }
 
-func (x *PrepareRequest) GetWantsComplaint() bool {
-	if x != nil {
-		return x.WantsComplaint
-	}
-	return false
-}
-
 type PrepareResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Signed with the new share.
 	Confirmation []byte `protobuf:"bytes,1,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	// The new share's part of Order.prepared.
 	Prepared      []byte `protobuf:"bytes,160,opt,name=prepared,proto3" json:"prepared,omitempty"`
-	Complaint     []byte `protobuf:"bytes,60000,opt,name=complaint,proto3" json:"complaint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,13 +789,6 @@ func (x *PrepareResponse) GetConfirmation() []byte {
 func (x *PrepareResponse) GetPrepared() []byte {
 	if x != nil {
 		return x.Prepared
-	}
-	return nil
-}
-
-func (x *PrepareResponse) GetComplaint() []byte {
-	if x != nil {
-		return x.Complaint
 	}
 	return nil
 }
@@ -1276,7 +1234,7 @@ type InstallRequest struct {
 	Network        *Network               `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
 	Genesis        *Checkpoint            `protobuf:"bytes,2,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	CertificatePem string                 `protobuf:"bytes,3,opt,name=certificate_pem,json=certificatePem,proto3" json:"certificate_pem,omitempty"`
-	// Set when a network is founded. A later keeper gets its share from the others.
+	// Set when a network is founded. A later keeper gets its share from the record.
 	Handover      *Handover `protobuf:"bytes,4,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1655,7 +1613,7 @@ type Paper_Order struct {
 }
 
 type Paper_Proposal struct {
-	// For Reshare or Prepare.
+	// For Reshare and Prepare.
 	Proposal *Roster `protobuf:"bytes,3,opt,name=proposal,proto3,oneof"`
 }
 
@@ -1872,27 +1830,22 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x05owner\x18< \x01(\v2\x11.assay.v1.AccountR\x05owner\x12&\n" +
 	"\x0fpayout_delay_ms\x18P \x01(\x04R\rpayoutDelayMs\x12%\n" +
 	"\x05books\x18F \x01(\v2\x0f.assay.v1.BooksR\x05books\x12%\n" +
-	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xf9\x01\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xc9\x01\n" +
 	"\x0eReshareRequest\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12+\n" +
-	"\bproposal\x18F \x01(\v2\x0f.assay.v1.OrderR\bproposal\x12\"\n" +
-	"\vcomplainant\x18\xe0\xd4\x03 \x01(\x04R\vcomplainant\x12\x1e\n" +
-	"\tcomplaint\x18\xe1\xd4\x03 \x01(\fR\tcomplaint\x12\x18\n" +
+	"\bproposal\x18F \x01(\v2\x0f.assay.v1.OrderR\bproposal\x12\x18\n" +
 	"\x06absent\x18\xe2\xd4\x03 \x01(\x04R\x06absent\x12\x14\n" +
-	"\x04deal\x18\xe3\xd4\x03 \x01(\fR\x04deal\"Y\n" +
+	"\x04deal\x18\xe3\xd4\x03 \x01(\fR\x04dealJ\b\b\xe0\xd4\x03\x10\xe1\xd4\x03J\b\b\xe1\xd4\x03\x10\xe2\xd4\x03\"I\n" +
 	"\x0fReshareResponse\x12\x12\n" +
 	"\x04deal\x18\x01 \x01(\fR\x04deal\x12\x18\n" +
-	"\x06answer\x18\xe0\xd4\x03 \x01(\fR\x06answer\x12\x18\n" +
-	"\x06escrow\x18\xe1\xd4\x03 \x01(\fR\x06escrow\"\x89\x01\n" +
+	"\x06escrow\x18\xe1\xd4\x03 \x01(\fR\x06escrowJ\b\b\xe0\xd4\x03\x10\xe1\xd4\x03\"h\n" +
 	"\x0ePrepareRequest\x12.\n" +
 	"\bhandover\x18\x01 \x01(\v2\x12.assay.v1.HandoverR\bhandover\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\x12)\n" +
-	"\x0fwants_complaint\x18\xe0\xd4\x03 \x01(\bR\x0ewantsComplaint\"r\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignatureJ\b\b\xe0\xd4\x03\x10\xe1\xd4\x03\"\\\n" +
 	"\x0fPrepareResponse\x12\"\n" +
 	"\fconfirmation\x18\x01 \x01(\fR\fconfirmation\x12\x1b\n" +
-	"\bprepared\x18\xa0\x01 \x01(\fR\bprepared\x12\x1e\n" +
-	"\tcomplaint\x18\xe0\xd4\x03 \x01(\fR\tcomplaint\"\x18\n" +
+	"\bprepared\x18\xa0\x01 \x01(\fR\bpreparedJ\b\b\xe0\xd4\x03\x10\xe1\xd4\x03\"\x18\n" +
 	"\x16ConfirmTakeoverRequest\"3\n" +
 	"\x17ConfirmTakeoverResponse\x12\x18\n" +
 	"\apartial\x18\x01 \x01(\fR\apartial\"\x17\n" +

@@ -2338,6 +2338,9 @@ type Checkpoint struct {
 	Cutoffs []*Cutoff `protobuf:"bytes,61,rep,name=cutoffs,proto3" json:"cutoffs,omitempty"`
 	// The roster that comes into force once one of its new keepers joins.
 	NextRoster *Roster `protobuf:"bytes,70,opt,name=next_roster,json=nextRoster,proto3" json:"next_roster,omitempty"`
+	// What gives the keepers of roster, and of next_roster, their shares. Absent if that was dealt before rules 7, or on one machine.
+	Dealing     *Dealing `protobuf:"bytes,70300,opt,name=dealing,proto3" json:"dealing,omitempty"`
+	NextDealing *Dealing `protobuf:"bytes,70301,opt,name=next_dealing,json=nextDealing,proto3" json:"next_dealing,omitempty"`
 	// Before rules 7, the last word on each backup, in ascending order of ID.
 	Backups []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
 	// As in Epoch.
@@ -2527,6 +2530,20 @@ func (x *Checkpoint) GetCutoffs() []*Cutoff {
 func (x *Checkpoint) GetNextRoster() *Roster {
 	if x != nil {
 		return x.NextRoster
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetDealing() *Dealing {
+	if x != nil {
+		return x.Dealing
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetNextDealing() *Dealing {
+	if x != nil {
+		return x.NextDealing
 	}
 	return nil
 }
@@ -3642,6 +3659,175 @@ func (x *Join) GetGeneration() uint64 {
 	return 0
 }
 
+// The deals from which each keeper of a roster, and nobody else, gets its share of the group key.
+type Dealing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the roster that dealt. Empty for the first.
+	OldCommits [][]byte `protobuf:"bytes,1,rep,name=old_commits,json=oldCommits,proto3" json:"old_commits,omitempty"`
+	Deals      [][]byte `protobuf:"bytes,2,rep,name=deals,proto3" json:"deals,omitempty"`
+	// Each dealer's, for each keeper that has not confirmed its pieces.
+	Escrows       []*Escrow `protobuf:"bytes,3,rep,name=escrows,proto3" json:"escrows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dealing) Reset() {
+	*x = Dealing{}
+	mi := &file_assay_v1_record_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dealing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dealing) ProtoMessage() {}
+
+func (x *Dealing) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
+func (*Dealing) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Dealing) GetOldCommits() [][]byte {
+	if x != nil {
+		return x.OldCommits
+	}
+	return nil
+}
+
+func (x *Dealing) GetDeals() [][]byte {
+	if x != nil {
+		return x.Deals
+	}
+	return nil
+}
+
+func (x *Dealing) GetEscrows() []*Escrow {
+	if x != nil {
+		return x.Escrows
+	}
+	return nil
+}
+
+// One keeper's piece of one deal, in a form that anybody can check and only that keeper can read.
+type Escrow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keeper        uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Piece         []byte                 `protobuf:"bytes,2,opt,name=piece,proto3" json:"piece,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Escrow) Reset() {
+	*x = Escrow{}
+	mi := &file_assay_v1_record_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Escrow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Escrow) ProtoMessage() {}
+
+func (x *Escrow) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
+func (*Escrow) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Escrow) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *Escrow) GetPiece() []byte {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+// A keeper's word that the deals alone give it its share of a roster, so that the record need not keep its escrows.
+type Confirmation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keeper        uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmation) Reset() {
+	*x = Confirmation{}
+	mi := &file_assay_v1_record_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmation) ProtoMessage() {}
+
+func (x *Confirmation) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
+func (*Confirmation) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Confirmation) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *Confirmation) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // The word of a batch's keeper that it served hosts throughout a span of time, and that the posts which it took by then are ahead of this.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3658,7 +3844,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3856,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3869,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Heartbeat) GetSince() int64 {
@@ -3730,7 +3916,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3928,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3941,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Notes) GetKeeper() uint64 {
@@ -3808,7 +3994,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +4006,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +4019,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Closing) GetEpoch() uint64 {
@@ -3882,7 +4068,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +4080,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +4093,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -3937,7 +4123,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4135,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4148,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -4003,7 +4189,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4201,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4214,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -4096,7 +4282,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4108,7 +4294,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4121,7 +4307,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -4171,6 +4357,8 @@ type Order struct {
 	// In force from the next epoch.
 	Params *Params `protobuf:"bytes,4,opt,name=params,proto3" json:"params,omitempty"`
 	Roster *Roster `protobuf:"bytes,5,opt,name=roster,proto3" json:"roster,omitempty"`
+	// From rules 7 on, an order that changes the keepers has this, and no other does.
+	Dealing *Dealing `protobuf:"bytes,70300,opt,name=dealing,proto3" json:"dealing,omitempty"`
 	// Keeps this epoch and later ones from beginning. 0 lifts the hold.
 	HoldEpoch *uint64 `protobuf:"varint,6,opt,name=hold_epoch,json=holdEpoch,proto3,oneof" json:"hold_epoch,omitempty"`
 	Signature []byte  `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
@@ -4241,7 +4429,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4253,7 +4441,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4266,7 +4454,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Order) GetId() string {
@@ -4307,6 +4495,13 @@ func (x *Order) GetParams() *Params {
 func (x *Order) GetRoster() *Roster {
 	if x != nil {
 		return x.Roster
+	}
+	return nil
+}
+
+func (x *Order) GetDealing() *Dealing {
+	if x != nil {
+		return x.Dealing
 	}
 	return nil
 }
@@ -4548,7 +4743,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4755,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4768,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Upgrade) GetVersion() uint32 {
@@ -4603,7 +4798,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4810,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4823,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Readiness) GetKeeper() uint64 {
@@ -4674,7 +4869,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4686,7 +4881,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4699,7 +4894,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Grant) GetKey() []byte {
@@ -4765,7 +4960,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4777,7 +4972,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4790,7 +4985,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Spending) GetHour() uint64 {
@@ -4827,7 +5022,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4839,7 +5034,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4852,7 +5047,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Usage) GetKey() []byte {
@@ -4892,7 +5087,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4904,7 +5099,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4917,7 +5112,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RecoveryKey) GetKey() []byte {
@@ -4972,7 +5167,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4984,7 +5179,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4997,7 +5192,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Recovery) GetKey() *RecoveryKey {
@@ -5053,7 +5248,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5065,7 +5260,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5078,7 +5273,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecoveryStep) GetAppoint() *RecoveryKey {
@@ -5128,7 +5323,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5140,7 +5335,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5153,7 +5348,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -5181,7 +5376,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5193,7 +5388,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5206,7 +5401,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -5240,7 +5435,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5252,7 +5447,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5265,7 +5460,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -5350,7 +5545,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5362,7 +5557,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5375,7 +5570,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -5509,7 +5704,7 @@ type MachineChange struct {
 
 func (x *MachineChange) Reset() {
 	*x = MachineChange{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5521,7 +5716,7 @@ func (x *MachineChange) String() string {
 func (*MachineChange) ProtoMessage() {}
 
 func (x *MachineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5534,7 +5729,7 @@ func (x *MachineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
 func (*MachineChange) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MachineChange) GetMachine() []byte {
@@ -5574,7 +5769,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5586,7 +5781,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5599,7 +5794,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Token) GetKey() []byte {
@@ -5652,7 +5847,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5664,7 +5859,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5677,7 +5872,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Enrolment) GetEpoch() uint64 {
@@ -5764,7 +5959,7 @@ type Payee struct {
 
 func (x *Payee) Reset() {
 	*x = Payee{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5776,7 +5971,7 @@ func (x *Payee) String() string {
 func (*Payee) ProtoMessage() {}
 
 func (x *Payee) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5789,7 +5984,7 @@ func (x *Payee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payee.ProtoReflect.Descriptor instead.
 func (*Payee) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Payee) GetAddress() string {
@@ -5883,7 +6078,7 @@ type EncryptedAddress struct {
 
 func (x *EncryptedAddress) Reset() {
 	*x = EncryptedAddress{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5895,7 +6090,7 @@ func (x *EncryptedAddress) String() string {
 func (*EncryptedAddress) ProtoMessage() {}
 
 func (x *EncryptedAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5908,7 +6103,7 @@ func (x *EncryptedAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncryptedAddress.ProtoReflect.Descriptor instead.
 func (*EncryptedAddress) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EncryptedAddress) GetKeyNumber() uint64 {
@@ -5947,7 +6142,7 @@ type AddressKey struct {
 
 func (x *AddressKey) Reset() {
 	*x = AddressKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5959,7 +6154,7 @@ func (x *AddressKey) String() string {
 func (*AddressKey) ProtoMessage() {}
 
 func (x *AddressKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5972,7 +6167,7 @@ func (x *AddressKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressKey.ProtoReflect.Descriptor instead.
 func (*AddressKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AddressKey) GetNumber() uint64 {
@@ -6013,7 +6208,7 @@ type SecretCopy struct {
 
 func (x *SecretCopy) Reset() {
 	*x = SecretCopy{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6025,7 +6220,7 @@ func (x *SecretCopy) String() string {
 func (*SecretCopy) ProtoMessage() {}
 
 func (x *SecretCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6038,7 +6233,7 @@ func (x *SecretCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretCopy.ProtoReflect.Descriptor instead.
 func (*SecretCopy) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SecretCopy) GetReader() []byte {
@@ -6066,7 +6261,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6078,7 +6273,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6091,7 +6286,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -6133,7 +6328,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6145,7 +6340,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6158,7 +6353,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -6240,6 +6435,7 @@ type Command struct {
 	//	*Command_Heartbeat
 	//	*Command_OwnerOrder
 	//	*Command_Join
+	//	*Command_Confirmation
 	//	*Command_Backlog
 	//	*Command_Closing
 	//	*Command_Backup
@@ -6254,7 +6450,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6266,7 +6462,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6279,7 +6475,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -6383,6 +6579,15 @@ func (x *Command) GetJoin() *Join {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Join); ok {
 			return x.Join
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetConfirmation() *Confirmation {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Confirmation); ok {
+			return x.Confirmation
 		}
 	}
 	return nil
@@ -6499,6 +6704,10 @@ type Command_Join struct {
 	Join *Join `protobuf:"bytes,70,opt,name=join,proto3,oneof"`
 }
 
+type Command_Confirmation struct {
+	Confirmation *Confirmation `protobuf:"bytes,70300,opt,name=confirmation,proto3,oneof"`
+}
+
 type Command_Backlog struct {
 	Backlog *Backlog `protobuf:"bytes,71,opt,name=backlog,proto3,oneof"`
 }
@@ -6549,6 +6758,8 @@ func (*Command_OwnerOrder) isCommand_Kind() {}
 
 func (*Command_Join) isCommand_Kind() {}
 
+func (*Command_Confirmation) isCommand_Kind() {}
+
 func (*Command_Backlog) isCommand_Kind() {}
 
 func (*Command_Closing) isCommand_Kind() {}
@@ -6576,7 +6787,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6588,7 +6799,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6601,7 +6812,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -6644,7 +6855,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6656,7 +6867,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6669,7 +6880,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -6726,7 +6937,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6738,7 +6949,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6751,7 +6962,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -6792,7 +7003,7 @@ type SealedClass struct {
 
 func (x *SealedClass) Reset() {
 	*x = SealedClass{}
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6804,7 +7015,7 @@ func (x *SealedClass) String() string {
 func (*SealedClass) ProtoMessage() {}
 
 func (x *SealedClass) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6817,7 +7028,7 @@ func (x *SealedClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
 func (*SealedClass) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SealedClass) GetName() string {
@@ -6890,7 +7101,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6902,7 +7113,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6915,7 +7126,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -7048,7 +7259,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7060,7 +7271,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7073,7 +7284,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -7199,7 +7410,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7211,7 +7422,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7224,7 +7435,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -7400,7 +7611,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7412,7 +7623,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7425,7 +7636,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -7573,7 +7784,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7585,7 +7796,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7598,7 +7809,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -7645,7 +7856,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7657,7 +7868,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7670,7 +7881,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -7769,7 +7980,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[69]
+	mi := &file_assay_v1_record_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7781,7 +7992,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[69]
+	mi := &file_assay_v1_record_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7794,7 +8005,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -7937,7 +8148,7 @@ type ClassEpoch struct {
 
 func (x *ClassEpoch) Reset() {
 	*x = ClassEpoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[70]
+	mi := &file_assay_v1_record_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7949,7 +8160,7 @@ func (x *ClassEpoch) String() string {
 func (*ClassEpoch) ProtoMessage() {}
 
 func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[70]
+	mi := &file_assay_v1_record_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7962,7 +8173,7 @@ func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
 func (*ClassEpoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{70}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ClassEpoch) GetName() string {
@@ -8127,7 +8338,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[71]
+	mi := &file_assay_v1_record_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8139,7 +8350,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[71]
+	mi := &file_assay_v1_record_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8152,7 +8363,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{71}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -8468,7 +8679,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[72]
+	mi := &file_assay_v1_record_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8480,7 +8691,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[72]
+	mi := &file_assay_v1_record_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8493,7 +8704,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{72}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -8671,7 +8882,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x128\n" +
 	"\ftable_origin\x18\x03 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x17\n" +
-	"\x06module\x18\xe8\a \x01(\fR\x06module\"\x92\n" +
+	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xf9\n" +
 	"\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
@@ -8698,7 +8909,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\fpayments_key\x18< \x01(\fR\vpaymentsKey\x12*\n" +
 	"\acutoffs\x18= \x03(\v2\x10.assay.v1.CutoffR\acutoffs\x121\n" +
 	"\vnext_roster\x18F \x01(\v2\x10.assay.v1.RosterR\n" +
-	"nextRoster\x12*\n" +
+	"nextRoster\x12-\n" +
+	"\adealing\x18\x9c\xa5\x04 \x01(\v2\x11.assay.v1.DealingR\adealing\x126\n" +
+	"\fnext_dealing\x18\x9d\xa5\x04 \x01(\v2\x11.assay.v1.DealingR\vnextDealing\x12*\n" +
 	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12$\n" +
 	"\rupgrade_epoch\x18\xc8\x01 \x01(\x04R\fupgradeEpoch\x12$\n" +
 	"\rready_keepers\x18\xc9\x01 \x03(\x04R\freadyKeepers\x12(\n" +
@@ -8804,6 +9017,19 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"l\n" +
+	"\aDealing\x12\x1f\n" +
+	"\vold_commits\x18\x01 \x03(\fR\n" +
+	"oldCommits\x12\x14\n" +
+	"\x05deals\x18\x02 \x03(\fR\x05deals\x12*\n" +
+	"\aescrows\x18\x03 \x03(\v2\x10.assay.v1.EscrowR\aescrows\"6\n" +
+	"\x06Escrow\x12\x16\n" +
+	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x14\n" +
+	"\x05piece\x18\x02 \x01(\fR\x05piece\"F\n" +
+	"\fConfirmation\x12\x16\n" +
+	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\"u\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
@@ -8845,14 +9071,15 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\x95\v\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xc4\v\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
 	"\ttransfers\x18\x03 \x03(\v2\x12.assay.v1.TransferR\ttransfers\x12(\n" +
 	"\x06leases\x18\x96\x01 \x03(\v2\x0f.assay.v1.LeaseR\x06leases\x12(\n" +
 	"\x06params\x18\x04 \x01(\v2\x10.assay.v1.ParamsR\x06params\x12(\n" +
-	"\x06roster\x18\x05 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\"\n" +
+	"\x06roster\x18\x05 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12-\n" +
+	"\adealing\x18\x9c\xa5\x04 \x01(\v2\x11.assay.v1.DealingR\adealing\x12\"\n" +
 	"\n" +
 	"hold_epoch\x18\x06 \x01(\x04H\x00R\tholdEpoch\x88\x01\x01\x12\x1c\n" +
 	"\tsignature\x18\a \x01(\fR\tsignature\x12'\n" +
@@ -9053,7 +9280,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\tencrypted\x18\xb8\xa4\x04 \x01(\v2\x1a.assay.v1.EncryptedAddressR\tencryptedB\n" +
 	"\n" +
 	"\b_addressB\r\n" +
-	"\v_withdrawal\"\xd9\x06\n" +
+	"\v_withdrawal\"\x99\a\n" +
 	"\aCommand\x12'\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimH\x00R\x05claim\x12-\n" +
 	"\aopening\x18\x02 \x01(\v2\x11.assay.v1.OpeningH\x00R\aopening\x12*\n" +
@@ -9066,7 +9293,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\theartbeat\x18\t \x01(\v2\x13.assay.v1.HeartbeatH\x00R\theartbeat\x127\n" +
 	"\vowner_order\x18< \x01(\v2\x14.assay.v1.OwnerOrderH\x00R\n" +
 	"ownerOrder\x12$\n" +
-	"\x04join\x18F \x01(\v2\x0e.assay.v1.JoinH\x00R\x04join\x12-\n" +
+	"\x04join\x18F \x01(\v2\x0e.assay.v1.JoinH\x00R\x04join\x12>\n" +
+	"\fconfirmation\x18\x9c\xa5\x04 \x01(\v2\x16.assay.v1.ConfirmationH\x00R\fconfirmation\x12-\n" +
 	"\abacklog\x18G \x01(\v2\x11.assay.v1.BacklogH\x00R\abacklog\x12-\n" +
 	"\aclosing\x18P \x01(\v2\x11.assay.v1.ClosingH\x00R\aclosing\x12*\n" +
 	"\x06backup\x18Z \x01(\v2\x10.assay.v1.BackupH\x00R\x06backup\x12:\n" +
@@ -9409,7 +9637,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -9450,50 +9678,53 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Ruling)(nil),           // 36: assay.v1.Ruling
 	(*Call)(nil),             // 37: assay.v1.Call
 	(*Join)(nil),             // 38: assay.v1.Join
-	(*Heartbeat)(nil),        // 39: assay.v1.Heartbeat
-	(*Notes)(nil),            // 40: assay.v1.Notes
-	(*Closing)(nil),          // 41: assay.v1.Closing
-	(*Backlog)(nil),          // 42: assay.v1.Backlog
-	(*Finding)(nil),          // 43: assay.v1.Finding
-	(*Share)(nil),            // 44: assay.v1.Share
-	(*Transfer)(nil),         // 45: assay.v1.Transfer
-	(*Order)(nil),            // 46: assay.v1.Order
-	(*Upgrade)(nil),          // 47: assay.v1.Upgrade
-	(*Readiness)(nil),        // 48: assay.v1.Readiness
-	(*Grant)(nil),            // 49: assay.v1.Grant
-	(*Spending)(nil),         // 50: assay.v1.Spending
-	(*Usage)(nil),            // 51: assay.v1.Usage
-	(*RecoveryKey)(nil),      // 52: assay.v1.RecoveryKey
-	(*Recovery)(nil),         // 53: assay.v1.Recovery
-	(*RecoveryStep)(nil),     // 54: assay.v1.RecoveryStep
-	(*Recall)(nil),           // 55: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 56: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 57: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 58: assay.v1.OwnerOrder
-	(*MachineChange)(nil),    // 59: assay.v1.MachineChange
-	(*Token)(nil),            // 60: assay.v1.Token
-	(*Enrolment)(nil),        // 61: assay.v1.Enrolment
-	(*Payee)(nil),            // 62: assay.v1.Payee
-	(*EncryptedAddress)(nil), // 63: assay.v1.EncryptedAddress
-	(*AddressKey)(nil),       // 64: assay.v1.AddressKey
-	(*SecretCopy)(nil),       // 65: assay.v1.SecretCopy
-	(*Held)(nil),             // 66: assay.v1.Held
-	(*Instruction)(nil),      // 67: assay.v1.Instruction
-	(*Command)(nil),          // 68: assay.v1.Command
-	(*Witness)(nil),          // 69: assay.v1.Witness
-	(*Batch)(nil),            // 70: assay.v1.Batch
-	(*Entry)(nil),            // 71: assay.v1.Entry
-	(*SealedClass)(nil),      // 72: assay.v1.SealedClass
-	(*Seal)(nil),             // 73: assay.v1.Seal
-	(*Fact)(nil),             // 74: assay.v1.Fact
-	(*Payout)(nil),           // 75: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 76: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 77: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 78: assay.v1.HostRecord
-	(*Counts)(nil),           // 79: assay.v1.Counts
-	(*ClassEpoch)(nil),       // 80: assay.v1.ClassEpoch
-	(*Epoch)(nil),            // 81: assay.v1.Epoch
-	(*Refusal)(nil),          // 82: assay.v1.Refusal
+	(*Dealing)(nil),          // 39: assay.v1.Dealing
+	(*Escrow)(nil),           // 40: assay.v1.Escrow
+	(*Confirmation)(nil),     // 41: assay.v1.Confirmation
+	(*Heartbeat)(nil),        // 42: assay.v1.Heartbeat
+	(*Notes)(nil),            // 43: assay.v1.Notes
+	(*Closing)(nil),          // 44: assay.v1.Closing
+	(*Backlog)(nil),          // 45: assay.v1.Backlog
+	(*Finding)(nil),          // 46: assay.v1.Finding
+	(*Share)(nil),            // 47: assay.v1.Share
+	(*Transfer)(nil),         // 48: assay.v1.Transfer
+	(*Order)(nil),            // 49: assay.v1.Order
+	(*Upgrade)(nil),          // 50: assay.v1.Upgrade
+	(*Readiness)(nil),        // 51: assay.v1.Readiness
+	(*Grant)(nil),            // 52: assay.v1.Grant
+	(*Spending)(nil),         // 53: assay.v1.Spending
+	(*Usage)(nil),            // 54: assay.v1.Usage
+	(*RecoveryKey)(nil),      // 55: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 56: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 57: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 58: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 59: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 60: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 61: assay.v1.OwnerOrder
+	(*MachineChange)(nil),    // 62: assay.v1.MachineChange
+	(*Token)(nil),            // 63: assay.v1.Token
+	(*Enrolment)(nil),        // 64: assay.v1.Enrolment
+	(*Payee)(nil),            // 65: assay.v1.Payee
+	(*EncryptedAddress)(nil), // 66: assay.v1.EncryptedAddress
+	(*AddressKey)(nil),       // 67: assay.v1.AddressKey
+	(*SecretCopy)(nil),       // 68: assay.v1.SecretCopy
+	(*Held)(nil),             // 69: assay.v1.Held
+	(*Instruction)(nil),      // 70: assay.v1.Instruction
+	(*Command)(nil),          // 71: assay.v1.Command
+	(*Witness)(nil),          // 72: assay.v1.Witness
+	(*Batch)(nil),            // 73: assay.v1.Batch
+	(*Entry)(nil),            // 74: assay.v1.Entry
+	(*SealedClass)(nil),      // 75: assay.v1.SealedClass
+	(*Seal)(nil),             // 76: assay.v1.Seal
+	(*Fact)(nil),             // 77: assay.v1.Fact
+	(*Payout)(nil),           // 78: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 79: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 80: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 81: assay.v1.HostRecord
+	(*Counts)(nil),           // 82: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 83: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 84: assay.v1.Epoch
+	(*Refusal)(nil),          // 85: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	16,  // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -9506,9 +9737,9 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	16,  // 7: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
 	11,  // 8: assay.v1.Roster.successions:type_name -> assay.v1.Succession
 	20,  // 9: assay.v1.Account.absence:type_name -> assay.v1.Absence
-	53,  // 10: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	62,  // 11: assay.v1.Account.payee:type_name -> assay.v1.Payee
-	60,  // 12: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	56,  // 10: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	65,  // 11: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	63,  // 12: assay.v1.Account.tokens:type_name -> assay.v1.Token
 	18,  // 13: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
 	18,  // 14: assay.v1.Class.params:type_name -> assay.v1.Params
 	25,  // 15: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
@@ -9520,97 +9751,102 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	25,  // 21: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
 	24,  // 22: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
 	17,  // 23: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	29,  // 24: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	49,  // 25: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	53,  // 26: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
-	26,  // 27: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
-	28,  // 28: assay.v1.Checkpoint.listed_backups:type_name -> assay.v1.ListedBackup
-	29,  // 29: assay.v1.Checkpoint.backup_words:type_name -> assay.v1.Backup
-	51,  // 30: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
-	49,  // 31: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
-	64,  // 32: assay.v1.Checkpoint.address_keys:type_name -> assay.v1.AddressKey
-	32,  // 33: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,   // 34: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,   // 35: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	30,  // 36: assay.v1.Notes.claims:type_name -> assay.v1.Claim
-	55,  // 37: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,   // 38: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	45,  // 39: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	21,  // 40: assay.v1.Order.leases:type_name -> assay.v1.Lease
-	18,  // 41: assay.v1.Order.params:type_name -> assay.v1.Params
-	17,  // 42: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	55,  // 43: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	47,  // 44: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	49,  // 45: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	54,  // 46: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	28,  // 47: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
-	64,  // 48: assay.v1.Order.address_key:type_name -> assay.v1.AddressKey
-	3,   // 49: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	50,  // 50: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	52,  // 51: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	52,  // 52: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	52,  // 53: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	56,  // 54: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	23,  // 55: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	57,  // 56: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	54,  // 57: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	60,  // 58: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	59,  // 59: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	63,  // 60: assay.v1.OwnerOrder.encrypted:type_name -> assay.v1.EncryptedAddress
-	66,  // 61: assay.v1.Payee.held:type_name -> assay.v1.Held
-	63,  // 62: assay.v1.Payee.encrypted:type_name -> assay.v1.EncryptedAddress
-	63,  // 63: assay.v1.Payee.next_encrypted:type_name -> assay.v1.EncryptedAddress
-	65,  // 64: assay.v1.AddressKey.copies:type_name -> assay.v1.SecretCopy
-	63,  // 65: assay.v1.Instruction.encrypted:type_name -> assay.v1.EncryptedAddress
-	30,  // 66: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	31,  // 67: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	33,  // 68: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	36,  // 69: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	44,  // 70: assay.v1.Command.share:type_name -> assay.v1.Share
-	46,  // 71: assay.v1.Command.order:type_name -> assay.v1.Order
-	34,  // 72: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	37,  // 73: assay.v1.Command.call:type_name -> assay.v1.Call
-	39,  // 74: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	58,  // 75: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	38,  // 76: assay.v1.Command.join:type_name -> assay.v1.Join
-	42,  // 77: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	41,  // 78: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	29,  // 79: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	67,  // 80: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	61,  // 81: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	48,  // 82: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	40,  // 83: assay.v1.Command.notes:type_name -> assay.v1.Notes
-	68,  // 84: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	69,  // 85: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	70,  // 86: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	72,  // 87: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,   // 88: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,   // 89: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,   // 90: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	36,  // 91: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	74,  // 92: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	74,  // 93: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	74,  // 94: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	43,  // 95: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,   // 96: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	32,  // 97: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	76,  // 98: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	75,  // 99: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	77,  // 100: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	18,  // 101: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,   // 102: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,   // 103: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	18,  // 104: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	73,  // 105: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	79,  // 106: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,   // 107: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	80,  // 108: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,   // 109: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	39,  // 24: assay.v1.Checkpoint.dealing:type_name -> assay.v1.Dealing
+	39,  // 25: assay.v1.Checkpoint.next_dealing:type_name -> assay.v1.Dealing
+	29,  // 26: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	52,  // 27: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	56,  // 28: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	26,  // 29: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
+	28,  // 30: assay.v1.Checkpoint.listed_backups:type_name -> assay.v1.ListedBackup
+	29,  // 31: assay.v1.Checkpoint.backup_words:type_name -> assay.v1.Backup
+	54,  // 32: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
+	52,  // 33: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
+	67,  // 34: assay.v1.Checkpoint.address_keys:type_name -> assay.v1.AddressKey
+	32,  // 35: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,   // 36: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,   // 37: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	40,  // 38: assay.v1.Dealing.escrows:type_name -> assay.v1.Escrow
+	30,  // 39: assay.v1.Notes.claims:type_name -> assay.v1.Claim
+	58,  // 40: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,   // 41: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	48,  // 42: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	21,  // 43: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	18,  // 44: assay.v1.Order.params:type_name -> assay.v1.Params
+	17,  // 45: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	39,  // 46: assay.v1.Order.dealing:type_name -> assay.v1.Dealing
+	58,  // 47: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	50,  // 48: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	52,  // 49: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	57,  // 50: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	28,  // 51: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
+	67,  // 52: assay.v1.Order.address_key:type_name -> assay.v1.AddressKey
+	3,   // 53: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	53,  // 54: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	55,  // 55: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	55,  // 56: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	55,  // 57: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	59,  // 58: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	23,  // 59: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	60,  // 60: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	57,  // 61: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	63,  // 62: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	62,  // 63: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	66,  // 64: assay.v1.OwnerOrder.encrypted:type_name -> assay.v1.EncryptedAddress
+	69,  // 65: assay.v1.Payee.held:type_name -> assay.v1.Held
+	66,  // 66: assay.v1.Payee.encrypted:type_name -> assay.v1.EncryptedAddress
+	66,  // 67: assay.v1.Payee.next_encrypted:type_name -> assay.v1.EncryptedAddress
+	68,  // 68: assay.v1.AddressKey.copies:type_name -> assay.v1.SecretCopy
+	66,  // 69: assay.v1.Instruction.encrypted:type_name -> assay.v1.EncryptedAddress
+	30,  // 70: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	31,  // 71: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	33,  // 72: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	36,  // 73: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	47,  // 74: assay.v1.Command.share:type_name -> assay.v1.Share
+	49,  // 75: assay.v1.Command.order:type_name -> assay.v1.Order
+	34,  // 76: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	37,  // 77: assay.v1.Command.call:type_name -> assay.v1.Call
+	42,  // 78: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	61,  // 79: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	38,  // 80: assay.v1.Command.join:type_name -> assay.v1.Join
+	41,  // 81: assay.v1.Command.confirmation:type_name -> assay.v1.Confirmation
+	45,  // 82: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	44,  // 83: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	29,  // 84: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	70,  // 85: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	64,  // 86: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	51,  // 87: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	43,  // 88: assay.v1.Command.notes:type_name -> assay.v1.Notes
+	71,  // 89: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	72,  // 90: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	73,  // 91: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	75,  // 92: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,   // 93: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,   // 94: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,   // 95: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	36,  // 96: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	77,  // 97: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	77,  // 98: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	77,  // 99: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	46,  // 100: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,   // 101: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	32,  // 102: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	79,  // 103: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	78,  // 104: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	80,  // 105: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	18,  // 106: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,   // 107: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,   // 108: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	18,  // 109: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	76,  // 110: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	82,  // 111: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,   // 112: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	83,  // 113: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,   // 114: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -9618,11 +9854,11 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[36].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[48].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[49].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[57].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[58].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[39].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[51].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[52].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[60].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[61].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -9634,6 +9870,7 @@ func file_assay_v1_record_proto_init() {
 		(*Command_Heartbeat)(nil),
 		(*Command_OwnerOrder)(nil),
 		(*Command_Join)(nil),
+		(*Command_Confirmation)(nil),
 		(*Command_Backlog)(nil),
 		(*Command_Closing)(nil),
 		(*Command_Backup)(nil),
@@ -9648,7 +9885,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   73,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -71,7 +71,7 @@ type OperatorServiceClient interface {
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// Splits this keeper's seed share among the keepers of the next roster.
 	Reshare(context.Context, *v1.ReshareRequest) (*v1.ReshareResponse, error)
-	// Stores the deals from which this keeper gets its share if that roster is ordered.
+	// Shows that some deals give this keeper its share of a proposed roster.
 	Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error)
 	// Returns this keeper's part of Succession.keepers_word, once a recovery key's takeover is due.
 	ConfirmTakeover(context.Context, *v1.ConfirmTakeoverRequest) (*v1.ConfirmTakeoverResponse, error)
@@ -222,7 +222,7 @@ type OperatorServiceHandler interface {
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// Splits this keeper's seed share among the keepers of the next roster.
 	Reshare(context.Context, *v1.ReshareRequest) (*v1.ReshareResponse, error)
-	// Stores the deals from which this keeper gets its share if that roster is ordered.
+	// Shows that some deals give this keeper its share of a proposed roster.
 	Prepare(context.Context, *v1.PrepareRequest) (*v1.PrepareResponse, error)
 	// Returns this keeper's part of Succession.keepers_word, once a recovery key's takeover is due.
 	ConfirmTakeover(context.Context, *v1.ConfirmTakeoverRequest) (*v1.ConfirmTakeoverResponse, error)
