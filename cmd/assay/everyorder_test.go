@@ -313,9 +313,11 @@ func (s *shop) play(kind orderKind, stalledFirst bool, random *rand.Rand) {
 	}
 }
 
+// newcomer is the keeper that a command with an invitation adds.
+const newcomer = 4
+
 // inviteFor has a new keeper wait for a command that needs one, and returns the function that then starts it.
 func (s *shop) inviteFor(command string) (start func()) {
-	const newcomer = 4
 	if !strings.Contains(command, "INVITATION") {
 		return func() {}
 	}
@@ -330,7 +332,11 @@ func (s *shop) inviteFor(command string) (start func()) {
 func (s *shop) ignoreRemovedKeepers() {
 	now, err := s.c.Client.GetSettings(s.t.Context(), new(pb.GetSettingsRequest))
 	noError(s.t, err)
-	for _, k := range protocol.KeepersNotIn(s.c.Network.GetKeepers(), now.GetRoster().GetKeepers()) {
+	started := slices.Clone(s.c.Network.GetKeepers())
+	if s.words["INVITATION"] != "" {
+		started = append(started, &pb.Keeper{Id: newcomer})
+	}
+	for _, k := range protocol.KeepersNotIn(started, now.GetRoster().GetKeepers()) {
 		s.c.Ignore(k.GetId())
 	}
 }
