@@ -101,9 +101,22 @@ func (w *world) orderStep(from *pb.Roster, wanted []uint64) {
 }
 
 func (w *world) orderRoster(roster *pb.Roster) *ledger.Verified {
+	return w.signChange(fmt.Sprint("keepers-", roster.GetGeneration()), roster)
+}
+
+// postChange posts a roster's order. One from before rules 7 has no deals, so once those are active the operator gives it anew.
+func (w *world) postChange(p *process, change *ledger.Verified) {
+	order := change.Command().GetOrder()
+	if order.GetDealing() == nil && ledgertest.DealingFor(w.auditor.ledger.View(), order.GetRoster()) != nil {
+		*change = *w.signChange(order.GetId()+"-dealt", order.GetRoster())
+	}
+	p.post(*change, func(ledger.Result) {})
+}
+
+func (w *world) signChange(id string, roster *pb.Roster) *ledger.Verified {
 	signer, seen := protocol.Signer{Network: w.id, Key: w.operator.key}, w.auditor.ledger.View()
 	order, err := w.verifier.Verify(&pb.Command{Kind: &pb.Command_Order{Order: signer.Order(&pb.Order{
-		Id: fmt.Sprint("keepers-", roster.GetGeneration()), Epoch: seen.Number(), SeenIndex: seen.Index(), Roster: proto.CloneOf(roster),
+		Id: id, Epoch: seen.Number(), SeenIndex: seen.Index(), Roster: proto.CloneOf(roster),
 		Dealing: ledgertest.DealingFor(seen, roster),
 	})}})
 	if err != nil {
@@ -170,7 +183,7 @@ func (w *world) advanceChange(p *process) {
 		w.awaitNewcomers(p)
 		return
 	case view.Roster().GetGeneration() < o.step.GetGeneration():
-		p.post(*o.order, func(ledger.Result) {})
+		w.postChange(p, o.order)
 		return
 	}
 	if p.handover == handedOver && p.handedOverTo != p.core.View().Roster().GetGeneration() {
@@ -222,7 +235,7 @@ func (w *world) awaitNewcomers(p *process) {
 	o := &w.operator
 	if o.undo != nil && w.calm && !slices.ContainsFunc(o.members, w.behind) {
 		w.note("undo the change")
-		p.post(*o.undo, func(ledger.Result) {})
+		w.postChange(p, o.undo)
 		return
 	}
 	number, err := p.node.Read()
