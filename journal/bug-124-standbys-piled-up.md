@@ -39,3 +39,5 @@ The first form of the fair turns raised the common level when a turn was granted
 **Late ballots** were no part of this, but were charged 0.2 ms and cost three blocks of the archive. They are now charged for those, and wait for their share before the look-up. Before, a flood got 4 s of its share in 1.2 s.
 
 **Tests.** `TestPollsDoNotPileUpAtAStandbyThatIsBehind`, `TestASmallCallDoesNotWaitForTheBacklogOfItsAddress`, `TestConnectionsOfAnAddressShareByWorkAndNotByTurns` and `TestAFloodOfLateBallotsGetsOnlyItsShareOfTheCores`. Each fails without its fix.
+
+**Not shown:** that the whole benchmark recovers with these fixes alone. Its three runs with them and the storm of ballots were ended after 170 s, with no output. With [calls at once](calls-at-once.md) the epoch is not late, and a keeper answers within 0.7 s after the settlement, with these fixes or without.

@@ -19,3 +19,18 @@ On a module, keepers run a claim's two bonded samples before any other, in two e
 | Are the called samples left to the committee for a time? | No. They come last in the queue, as before. | The first trial did so, which leaves an idle keeper waiting. |
 
 A keeper's time for a sample is measured on what it has run, which at the first call is mostly bonded samples. On a module those take about nine times as long, so it calls more readily than it should.
+
+## What it gains
+
+`bench/bad-day/play.py --window W` on 32 idle cores, with each change put on f0e808ab by itself. Three runs of each, in turns. The number is the p99 from seed to final, plus 3.2 s for the validators' samples.
+
+| build | window, s | number, s | ballots a host | keepers' CPU a claim, ms |
+| --- | --- | --- | --- | --- |
+| f0e808ab | 120 | none: each run was ended after 170 s | | |
+| [the fix of the polls](bug-124-standbys-piled-up.md) alone | 80 | none, likewise | | |
+| calls at once alone | 40 | 33.9, 33.7, 40.8 | 3.0 to 3.3 | 45 to 55 |
+| both | 40 | 32.9, 30.6, 37.6 | 3.0 to 3.5 | 41 to 50 |
+
+The limit of 170 s was too short for the first two rows, so these runs give no ratio. An earlier run of f0e808ab on such a machine, with a window of 300 s, gave 94 s, 127 ballots and 134 ms. With a window of 60 s its epoch settled 148 s after the seed. The windows differ because a run lasts at least its window. In the third round other tenants took some of the cores' time.
+
+Keepers are still busy for 97% of the time or more, now mostly with the bonded samples. A first trial with one call had 2.2 ballots a host.
