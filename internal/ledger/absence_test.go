@@ -172,6 +172,7 @@ func TestLeasingIsARightOfItsOwn(t *testing.T) {
 }
 
 func TestALeasedHostKeepsItsPlace(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{2 * steady, steady}, Tune: func(p *pb.Params) { p.MaxClaims = 1 }})
 	settleScores(t, n, 2*steady, 0)
 	accept(t, lease(n, n.Hosts[0], 7))
@@ -185,6 +186,7 @@ func TestALeasedHostKeepsItsPlace(t *testing.T) {
 }
 
 func TestAHostStakesEarningsForItsWorkAfterAChangeOfUnits(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n, longer := threeEqualHosts(t), ledgertest.Params()
 	covers := func(score uint64) bool {
 		a := n.Open().Standing(n.Hosts[0].Public()).GetAccount()

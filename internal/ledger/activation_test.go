@@ -41,6 +41,7 @@ func settleInto(t *testing.T, n *ledgertest.Net, version uint32) {
 }
 
 func TestRulesChangeAtTheOrderedBoundaryAndThisProgramGoesNoFurther(t *testing.T) {
+	ledgertest.Since(t, protocol.Version)
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
 	sayKnown(n, nextRules, 1, 2, 3, 4, 5)
 	settleInto(t, n, protocol.Version) // keepers alone change nothing
@@ -60,6 +61,7 @@ func TestRulesChangeAtTheOrderedBoundaryAndThisProgramGoesNoFurther(t *testing.T
 }
 
 func TestAnActivationWaitsWhileTooFewKeepersAreReady(t *testing.T) {
+	ledgertest.Since(t, protocol.Version)
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
 	sayKnown(n, nextRules, 3, 1, 2, 2)
 	wantRefusal(t, orderRules(n, nextRules, 2), pb.Reason_REASON_CONFLICT)
@@ -75,6 +77,7 @@ func TestAnActivationWaitsWhileTooFewKeepersAreReady(t *testing.T) {
 }
 
 func TestAWordThatIsLoggedAgainCountsForNothing(t *testing.T) {
+	ledgertest.Since(t, protocol.Version)
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
 	old := readinessOf(n, 1, nextRules)
 	first := n.Log(old)[0]
@@ -87,6 +90,7 @@ func TestAWordThatIsLoggedAgainCountsForNothing(t *testing.T) {
 }
 
 func TestOnlyTheRosterInForceCountsAsReady(t *testing.T) {
+	ledgertest.Since(t, protocol.Version)
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
 	sayKnown(n, nextRules, 2, 3, 4, 5)
 	accept(t, orderRules(n, nextRules, 2))
@@ -104,6 +108,7 @@ func TestOnlyTheRosterInForceCountsAsReady(t *testing.T) {
 }
 
 func TestACancellationEndsAnActivationAndVoidsOneOnItsWay(t *testing.T) {
+	ledgertest.Since(t, protocol.Version)
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
 	sayKnown(n, nextRules, 1, 2, 3, 4, 5)
 	accept(t, orderRules(n, nextRules, 2))
@@ -158,6 +163,7 @@ func TestEachClassCountsItsOwnReadyWeight(t *testing.T) {
 
 // The next release would read such a field, and find the signature false. So this one must not drop it and go on.
 func TestABatchWithAnythingOfLaterRulesIsSkipped(t *testing.T) {
+	ledgertest.Since(t, protocol.Version)
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
 	const firstLater = nextRules * protocol.FieldsAVersion
 	for _, c := range []struct {

@@ -14,6 +14,7 @@ import (
 var homeTag, thiefsTag = ledgertest.Tag("home"), ledgertest.Tag("thief")
 
 func TestNoRefusalPutsAPlainAddressInTheLog(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	b := newBazaar(t)
 	h, o := b.Hosts[0], b.NewMarkedOwner("acme", 1_000_000)
 	// A wrong follows with no date, and a nonce that is too high, are the refusals that the log keeps.
@@ -30,6 +31,7 @@ func TestNoRefusalPutsAPlainAddressInTheLog(t *testing.T) {
 }
 
 func TestAnEncryptedAddressHasOneFormAndTheLastKey(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	b := newBazaar(t)
 	give := func(text string, encrypted *pb.EncryptedAddress) ledger.Result {
 		return b.Hosts[0].Instruct(&pb.Instruction{Address: &text, Encrypted: encrypted})
@@ -50,6 +52,7 @@ func TestAnEncryptedAddressHasOneFormAndTheLastKey(t *testing.T) {
 }
 
 func TestAThiefCannotSpoilTheTextOfAnAddressThatItKeeps(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	b := newBazaar(t)
 	h, spoilt := b.Hosts[0], ledgertest.Encrypted(1)
 	spoilt.ForPayer = append([]byte{1}, spoilt.ForPayer[1:]...)

@@ -18,6 +18,7 @@ func confirmation(keeper, generation uint64) *pb.Command {
 }
 
 func TestADealingFollowsItsRosterIntoForceAndThroughCheckpoints(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	n := awaitingKeeper(t)
 	next := n.Open().NextRoster()
 	dealing := n.Open().DealingOf(next)
@@ -56,6 +57,7 @@ func TestAChangeThatIsUndoneLeavesNoDealing(t *testing.T) {
 }
 
 func TestAConfirmationDropsOnlyItsKeepersEscrowsOfItsGeneration(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	for _, joined := range []bool{false, true} {
 		n := awaitingKeeper(t)
 		next, before := n.Open().NextRoster(), n.Open()
@@ -75,6 +77,7 @@ func TestAConfirmationDropsOnlyItsKeepersEscrowsOfItsGeneration(t *testing.T) {
 }
 
 func TestOnlyAChangeOfKeepersHasADealingAndItMustFit(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	for name, spoil := range map[string]func(*pb.Order){
 		"none":                func(o *pb.Order) { o.Dealing = nil },
 		"no roster":           func(o *pb.Order) { o.Roster = nil },
@@ -98,6 +101,7 @@ func TestOnlyAChangeOfKeepersHasADealingAndItMustFit(t *testing.T) {
 }
 
 func TestNobodyCanSwapTheDealsOfAnOrder(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	g := newGuardedNet(t)
 	newOrder := func() *pb.Order {
 		o := &pb.Order{Roster: ledgertest.Roster(2, len(g.Open().Roster().GetKeepers())-1)}

@@ -14,6 +14,7 @@ func (b *bazaar) debit(o *pb.Order, key []byte, amount uint64) error {
 }
 
 func TestADebitByHandServesAWithdrawal(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	b := newBazaar(t)
 	h := b.homed()
 	earnings := b.AccountOf(h.Public()).GetEarnings()
@@ -24,6 +25,7 @@ func TestADebitByHandServesAWithdrawal(t *testing.T) {
 }
 
 func TestARefundOfTheLastCreditServesAWithdrawal(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	b := newBazaar(t)
 	h := b.homed()
 	b.credit(h.Public(), 5000)
@@ -63,6 +65,7 @@ func TestUndoingAnyCreditLeavesAWithdrawalOpen(t *testing.T) {
 }
 
 func TestUndoingACreditLeavesTheAccountAsItWas(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	b := newBazaar(t)
 	h := b.homed()
 	due := protocol.Due(b.AccountOf(h.Public()))
@@ -74,6 +77,7 @@ func TestUndoingACreditLeavesTheAccountAsItWas(t *testing.T) {
 }
 
 func TestRefundingAnOldDepositClearsNoCreditEarly(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	b := newBazaar(t)
 	key := b.Hosts[0].Public()
 	b.credit(key, 5000)
@@ -82,6 +86,7 @@ func TestRefundingAnOldDepositClearsNoCreditEarly(t *testing.T) {
 }
 
 func TestAWithdrawalNeedsAPayoutDelay(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n, o := ownerWithToken(t, 1)
 	wantRefusal(t, n.Hosts[0].Instruct(&pb.Instruction{Withdrawal: new(uint64(1))}), pb.Reason_REASON_LIMIT)
 	wantRefusal(t, o.Give(&pb.OwnerOrder{Withdrawal: new(uint64(1))}), pb.Reason_REASON_LIMIT)
@@ -89,6 +94,7 @@ func TestAWithdrawalNeedsAPayoutDelay(t *testing.T) {
 }
 
 func TestAnEmptiedAccountKeepsItsAddress(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	b := newBazaar(t)
 	h := b.NewHost("customer")
 	b.credit(h.Public(), 100)

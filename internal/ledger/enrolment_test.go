@@ -114,6 +114,7 @@ func TestOneOrderChangesManyMachinesOrNone(t *testing.T) {
 }
 
 func TestATakeoverEndsTheThiefsTokenAndAddressAtOnce(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	g := newGuardedOwner(t)
 	accept(t, g.Order(g.Delay(payoutDelayMs)))
 	accept(t, g.Post(g.order(g.owner, &pb.OwnerOrder{Address: thiefsTag, Encrypted: ledgertest.Encrypted(1), Withdrawal: new(uint64(1)), Token: ledgertest.Token("thief", 1, 1, math.MaxInt64)})))
@@ -124,6 +125,7 @@ func TestATakeoverEndsTheThiefsTokenAndAddressAtOnce(t *testing.T) {
 }
 
 func TestAnOwnersChangesAreBoundedByItsMachines(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	const count, fitting = 128, 6
 	n, o := ownerWithToken(t, count)
 	machines := enrolTogether(n, o, count)

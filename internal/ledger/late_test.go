@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -81,6 +82,7 @@ func TestAnEpochSettlesAsSoonAsItsLastLateVoteIsIn(t *testing.T) {
 }
 
 func TestLatenessThatLeavesAClaimUndecidedIsPaidOnlyIfAKeeperHeldTheVote(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	const prompt, behind = 1, 5
 	for keeper, paid := range map[uint64]bool{prompt: false, behind: true} {
 		n := votingNet(t, 2)
@@ -164,6 +166,7 @@ func TestALateVoteTakesFewBytes(t *testing.T) {
 }
 
 func TestAHeldBallotIsPaidThoughItsCopyCameFirst(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	const prompt, behind = 1, 5
 	n := votingNet(t, 3)
 	n.Vote(n.Hosts[2:], first, n.Honest)

@@ -134,6 +134,7 @@ func TestANoteCountsAtTheSealThatItsKeepersName(t *testing.T) {
 }
 
 func TestAFaultyKeeperGetsNoTimeWhileTheFreezeWaitsForNotes(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	const lateMs, high = 1000, 10_000
 	for noting, forgiven := range map[uint64]bool{2: true, 3: false} {
 		d := newDueSeal(t, ledgertest.Config{Keepers: 5})

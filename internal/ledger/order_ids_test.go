@@ -35,6 +35,7 @@ func wantCarriedOut(t *testing.T, n *ledgertest.Net, order *pb.Command, want boo
 }
 
 func TestAThiefTakesNoIDOfAnotherRole(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	n := smallNet(t)
 	thief, shop := keyInRole(t, n, "thief", ""), keyInRole(t, n, "shop", "shop")
 	wantCarriedOut(t, n, depositUnder(n, thief, "invoice", 1), true)
@@ -72,6 +73,7 @@ func TestAKeyThatReplacesAnotherRepeatsItsOrdersAndIsRefusedItsSlips(t *testing.
 }
 
 func TestARefusalVoidsOnlyTheTriesOfItsRoleUnlessItIsTheOperators(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	n := smallNet(t)
 	shop, twin, thief := keyInRole(t, n, "shop", "shop"), keyInRole(t, n, "twin", "shop"), keyInRole(t, n, "thief", "")
 	for i, c := range []struct {
@@ -97,6 +99,7 @@ func TestAGrantWithAMalformedRoleIsRefused(t *testing.T) {
 }
 
 func TestEachContentCountsOnceAndEachRoleUsesAnIDOnce(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	n, dice := smallNet(t), rand.New(rand.NewPCG(1, 2))
 	roles := []string{protocol.NoRole, "a", "a", "b", "c"}
 	keys := []protocol.Signer{n.Operator}
@@ -123,6 +126,7 @@ func TestEachContentCountsOnceAndEachRoleUsesAnIDOnce(t *testing.T) {
 }
 
 func TestAnotherRoleCannotMoveTheSameAmountsAgainByWritingThemOtherwise(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score, score}})
 	row := func(host int, credit uint64) *pb.Transfer {
 		return &pb.Transfer{Host: n.Hosts[host].Public(), Credit: credit}

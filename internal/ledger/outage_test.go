@@ -356,6 +356,7 @@ func TestASecondKeyGainsAtMostHalfFromAnOutageThatKeepsTheWork(t *testing.T) {
 }
 
 func TestAnOrderAtOnceTakesBackNoTimeThatAnOutageAdded(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	for _, afterMs := range []int64{1000, window + 1000} {
 		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}, Tune: func(p *pb.Params) { p.ValidationMs, p.EscalationMs = window/3, window/3 }})
 		accept(t, n.Hosts[0].Claim(score, score))

@@ -46,6 +46,7 @@ func TestAnOutageNearTheSealAddsOnlyTheTimeToComeBack(t *testing.T) {
 }
 
 func TestOutagesWithNoTimeToPostBetweenThemCountAsOne(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	for servedMs, attempt := range map[int64]int{1000: 1, 6000: 0} {
 		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
 		n.RunTo(n.Open().Summary().GetWorkAt() + 30_000)

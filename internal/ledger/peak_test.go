@@ -48,6 +48,7 @@ func TestMissingWeightIdlesItsShareOfTheSlotsUntilItReturnsOrThePeakIsReset(t *t
 }
 
 func TestLeasedWeightIsNotMissingButPausedWeightIs(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
 	n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{1000}, 4)})
 	accept(t, n.Post(orderBy(n, n.Operator, &pb.Order{Leases: []*pb.Lease{{Host: n.Hosts[2].Public(), Epochs: 9}}})))
 	workAndSettle(t, n, n.Hosts)

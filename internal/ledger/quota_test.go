@@ -128,6 +128,7 @@ func TestAGrantHasItsOwnQuota(t *testing.T) {
 }
 
 func TestAKeyCannotFillOneEpochWithItsWholeQuota(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	t.Parallel()
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
 	n.Unsigned = true
@@ -160,6 +161,7 @@ func TestAKeyCannotFillOneEpochWithItsWholeQuota(t *testing.T) {
 }
 
 func TestALargerQuotaEndsTheBarAtOnce(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	t.Parallel()
 	for _, asPaymentsKey := range []bool{false, true} {
 		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})

@@ -28,6 +28,7 @@ func passRunning(n *ledgertest.Net, ms int64) {
 }
 
 func TestAStalledGrantBringsNoPaymentsKeyBack(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n := smallNet(t)
 	clerk := inOperatorsName(n, "clerk")
 	for _, key := range [][]byte{clerk.SigningKey(), {}} {
@@ -38,6 +39,7 @@ func TestAStalledGrantBringsNoPaymentsKeyBack(t *testing.T) {
 }
 
 func TestSpendingOutlastsARevocationAndCountsForJustADay(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n := smallNet(t)
 	clerk := inOperatorsName(n, "clerk")
 	grantTo(t, n, clerk, 100, pb.Right_RIGHT_DEPOSIT)
@@ -72,6 +74,7 @@ func TestAQuotaReturnsUnderAHold(t *testing.T) {
 }
 
 func TestAnOwnersOrdersReturnUnderAHold(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n, o := ownerWithToken(t, 1)
 	holdNext(t, n)
 	for range 2 {
@@ -85,6 +88,7 @@ func TestAnOwnersOrdersReturnUnderAHold(t *testing.T) {
 }
 
 func TestADelayInAGenesisBeginsWithTheFirstEntry(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	key := &pb.RecoveryKey{Key: make([]byte, 32), DelayMs: recoveryDelayMs}
 	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
 	genesis := proto.CloneOf(n.Genesis)
@@ -100,6 +104,7 @@ func TestADelayInAGenesisBeginsWithTheFirstEntry(t *testing.T) {
 }
 
 func TestATakeoverRipensOnlyWhileTheLogRuns(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	for _, outageMs := range []int64{0, recoveryDelayMs} {
 		g := newGuardedNet(t)
 		holdNext(t, g.Net)
@@ -113,6 +118,7 @@ func TestATakeoverRipensOnlyWhileTheLogRuns(t *testing.T) {
 }
 
 func TestNoOtherDelayRipensInAnOutage(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	g := newGuardedNet(t)
 	accept(t, g.Post(g.appointment(nil, nil)))
 	g.Outage(recoveryDelayMs)
@@ -128,6 +134,7 @@ func TestNoOtherDelayRipensInAnOutage(t *testing.T) {
 }
 
 func TestThePauseBetweenChangesOfKeepersStandsStillInAnOutage(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	g := newGuardedNet(t)
 	accept(t, g.removeLastKeeper(true))
 	g.Outage(recoveryDelayMs)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestNoFreezeThawOrForgottenBackupUndoesALaterOrder(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n := smallNet(t)
 	one, other := [][]byte{n.Hosts[0].Public()}, [][]byte{n.NewOwner("other", 1).Public()}
 	for _, c := range []struct{ old, later *pb.Order }{
@@ -30,6 +31,7 @@ func TestNoFreezeThawOrForgottenBackupUndoesALaterOrder(t *testing.T) {
 }
 
 func TestARefusedEnrolmentNeverCounts(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n, o := ownerWithToken(t, 5)
 	h := n.NewHost("new")
 	early := o.EnrolmentCommand(h, "dear", "")
@@ -46,6 +48,7 @@ func TestARefusedEnrolmentNeverCounts(t *testing.T) {
 }
 
 func TestRefusedEnrolmentsNeitherFillTheLogNorKeepOthersOut(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n, o := ownerWithToken(t, 5)
 	h := n.NewHost("new")
 	for try := range 20 {
@@ -57,6 +60,7 @@ func TestRefusedEnrolmentsNeitherFillTheLogNorKeepOthersOut(t *testing.T) {
 }
 
 func TestAClosedAccountIsNotAdopted(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n, o := ownerWithToken(t, 1)
 	adoption := o.Adoption(n.Hosts[0], 0)
 	accept(t, n.Hosts[0].Instruct(&pb.Instruction{Close: true}))
@@ -64,6 +68,7 @@ func TestAClosedAccountIsNotAdopted(t *testing.T) {
 }
 
 func TestAGoodbyeAfterAMoveReturnsAMachinesFunds(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n, o := ownerWithToken(t, 1)
 	h := n.NewHost("machine")
 	accept(t, n.Post(o.EnrolmentCommand(h, "token", "")))
@@ -76,6 +81,7 @@ func TestAGoodbyeAfterAMoveReturnsAMachinesFunds(t *testing.T) {
 }
 
 func TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	for _, want := range []uint64{700, 0} {
 		n, o := ownerWithToken(t, 1)
 		h := n.NewHost("machine")
@@ -91,6 +97,7 @@ func TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands(t *testing.T) {
 }
 
 func TestARefusedInstructionNeverCounts(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n := smallNet(t)
 	h, stranger := n.Hosts[0], n.NewHost("new")
 	address := func(text string) *pb.Instruction { return &pb.Instruction{Address: &text} }
@@ -136,6 +143,7 @@ func undatedInstructions(t *testing.T) (*ledgertest.Net, func(address string, fo
 }
 
 func TestARefusedUndatedInstructionNeverCounts(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n, undated := undatedInstructions(t)
 	first := undated("home", nil)
 	second := undated("away", first)
@@ -147,6 +155,7 @@ func TestARefusedUndatedInstructionNeverCounts(t *testing.T) {
 }
 
 func TestRefusedUndatedInstructionsNeitherFillTheLogNorKeepDatedOnesOut(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n, undated := undatedInstructions(t)
 	first := undated("home", nil)
 	var last *pb.Command
@@ -184,6 +193,7 @@ func TestAnOrderAboutMachinesThatEnrolLaterStaysRefused(t *testing.T) {
 }
 
 func TestARepeatOfASealedClaimIsNotRefused(t *testing.T) {
+	ledgertest.Since(t, protocol.Version6)
 	n := smallNet(t)
 	h := n.Hosts[0]
 	claim := h.ClaimCommand(h.Work(score, score))

@@ -45,9 +45,3 @@ func WantEveryTime(t T, tries int, play func() (right bool, did string)) {
 	}
 	Want(t, right, "%s", did)
 }
-
-// WantByChance logs either outcome, and passes.
-func WantByChance(t T, right bool, format string, args ...any) {
-	t.Helper()
-	t.Logf("right is %t: %s", right, fmt.Sprintf(format, args...))
-}
