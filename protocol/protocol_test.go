@@ -44,6 +44,7 @@ var hashers = map[string]hasher{
 	"recovered":        signed(func(id []byte, s *pb.Succession) []byte { return RecoveredHash(id, 2, s.GetKey()) }),
 	"countersignature": signed(func(id []byte, o *pb.Order) []byte { return CountersignatureHash(OrderHash(id, o)) }),
 	"joint-signature":  signed(func(id []byte, j *pb.JointKey) []byte { return MemberHash(JointKeyOf(j), id) }),
+	"prepared-dealing": signed(func(id []byte, o *pb.Order) []byte { return PreparedHash(id, o.GetRoster(), o.GetDealing()) }),
 	"amounts":          signed(func(_ []byte, o *pb.Order) []byte { return AmountsHash(o) }),
 	"network":          signed(func(_ []byte, n *pb.Network) []byte { return NetworkID(n) }),
 	"params":           signed(func(_ []byte, p *pb.Params) []byte { return ParamsHash(p) }),

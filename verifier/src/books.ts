@@ -86,6 +86,9 @@ export class Books {
   roster: pb.Roster;
   /** The one that waits for a join. A cancelled one has no keepers. */
   nextRoster: pb.Roster | undefined;
+  /** Those of the two rosters. */
+  dealing: pb.Dealing | undefined;
+  nextDealing: pb.Dealing | undefined;
   holdEpoch: bigint;
   /** Empty if there is none. */
   paymentsKey: Uint8Array;
@@ -147,6 +150,8 @@ export class Books {
     );
     this.roster = roster;
     this.nextRoster = next;
+    this.dealing = start.dealing;
+    this.nextDealing = start.nextDealing;
     this.addSigners();
     this.backups = backupsOf(this);
     this.holdEpoch = start.holdEpoch;
@@ -287,6 +292,8 @@ export class Books {
       module: this.nextModule,
       roster: this.roster,
       ...(this.nextRoster && { nextRoster: this.nextRoster }),
+      dealing: this.dealing,
+      nextDealing: this.nextDealing,
       holdEpoch: this.holdEpoch,
       paymentsKey: this.paymentsKey,
       classes: this.nextClasses.map(({ name, params, module }) => ({

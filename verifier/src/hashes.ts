@@ -264,6 +264,11 @@ export function recoveredHash(succession: Bytes): Bytes {
   return H("recovered", succession);
 }
 
-export function preparedHash(network: Bytes, r: pb.Roster): Bytes {
-  return H("prepared", network, rosterHash(r));
+export function preparedHash(network: Bytes, r: pb.Roster, dealing?: pb.Dealing): Bytes {
+  return H(
+    "prepared",
+    network,
+    rosterHash(r),
+    dealing ? whole(pb.DealingSchema, { ...dealing, escrows: [] } as pb.Dealing) : [],
+  );
 }

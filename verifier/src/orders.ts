@@ -54,7 +54,8 @@ export function checkSignedOrder(books: Books, version: number, order: pb.Order)
         demandSignature(operatorKey(network, roster), hashes.orderedRosterHash(networkId, roster), roster.signature);
     });
   }
-  const isPrepared = () => roster && blsSignedBy(network.groupKey, hashes.preparedHash(networkId, roster), prepared);
+  const isPrepared = () =>
+    roster && blsSignedBy(network.groupKey, hashes.preparedHash(networkId, roster, order.dealing), prepared);
   demand(prepared.length === 0 || isPrepared(), "the keepers did not sign that they are prepared");
   if (!recovery) return;
   demand(hasOnly(pb.OrderSchema, order, "recovery"), "it has a step of recovery and another part");
@@ -159,7 +160,7 @@ function enter(books: Books, order: pb.Order, role: string, mayName: boolean, gr
   }
   for (const key of order.freeze) changePayee(books.account(key), { frozen: true });
   for (const key of order.thaw) changePayee(books.account(key), { frozen: false });
-  if (order.roster) enterRoster(books, order.roster);
+  if (order.roster) enterRoster(books, order.roster, order.dealing);
   books.holdEpoch = order.holdEpoch ?? books.holdEpoch;
   books.backups.order(order);
   if (order.resetPeak !== undefined) books.resetPeaks.add(order.resetPeak);

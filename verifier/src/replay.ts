@@ -8,6 +8,7 @@ import type { Books } from "./books.js";
 import { Pool, type Selection } from "./claims.js";
 import { mayMove } from "./classes.js";
 import { Court } from "./court.js";
+import { confirm } from "./dealings.js";
 import { Table } from "./draw.js";
 import { signedBy } from "./ed25519.js";
 import { Discrepancy, Stray, demand, demandFit, within } from "./errors.js";
@@ -268,6 +269,8 @@ export class Replay {
         return this.call(kind.value);
       case "join":
         return this.join(kind.value);
+      case "confirmation":
+        return confirm(this.books, kind.value);
       case "backlog":
         return this.backlog(kind.value);
       case "heartbeat":

@@ -3,6 +3,7 @@ import { create, equals } from "@bufbuild/protobuf";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { isRoster, type Books } from "./books.js";
 import { cutOff, KEEPERS } from "./cutoffs.js";
+import { fitsDealing } from "./dealings.js";
 import { isJoint } from "./joint.js";
 import { addsSuccessions, operatorKey, replacesOperatorKey } from "./keys.js";
 import { mayChangeKeepers, noteSuccession } from "./recovery.js";
@@ -15,8 +16,13 @@ export function nextGeneration({ roster, nextRoster }: Books): bigint {
   return (nextRoster ?? roster).generation + 1n;
 }
 
-/** Whether an order may have its roster, if any. */
-export function fitsRoster(books: Books, { roster, prepared, signature }: pb.Order): boolean {
+export function changesKeepers(books: Books, roster: pb.Roster): boolean {
+  return !isProposal(roster) && roster.generation !== books.roster.generation;
+}
+
+/** Whether an order may have its roster and its dealing, if any. */
+export function fitsRoster(books: Books, { roster, dealing, prepared, signature }: pb.Order): boolean {
+  if (!fitsDealing(books, dealing, roster && changesKeepers(books, roster) ? roster : undefined)) return false;
   if (!roster || replacesOperatorKey(books, roster)) return true;
   const guarded = books.roster.keepers.length > 1 && (books.recovery || isJoint(signature));
   if (!mayChangeKeepers(books) || (guarded && !isProposal(roster) && prepared.length === 0)) return false;
@@ -39,16 +45,18 @@ function isSmallChange(from: pb.Roster, to: pb.Roster): boolean {
 }
 
 /** Enters the roster of an order that is carried out. */
-export function enterRoster(books: Books, roster: pb.Roster): void {
+export function enterRoster(books: Books, roster: pb.Roster, dealing?: pb.Dealing): void {
   if (isProposal(roster)) return;
   if (roster.generation === books.roster.generation) {
     books.roster = roster;
     noteSuccession(books, operatorKey(books.network, roster));
     books.nextRoster &&= create(pb.RosterSchema, { generation: books.nextRoster.generation });
+    books.nextDealing = undefined;
   } else if (books.rules >= 4 && roster.keepers.some(({ id }) => !books.isKeeper(id))) {
     books.nextRoster = roster;
+    books.nextDealing = dealing;
   } else {
-    bringIntoForce(books, roster);
+    bringIntoForce(books, roster, dealing);
   }
 }
 
@@ -57,14 +65,15 @@ export function join(books: Books, { keeper, generation }: pb.Join): void {
   const next = books.nextRoster;
   if (next?.generation !== generation || books.isKeeper(keeper) || !next.keepers.some(({ id }) => id === keeper))
     return;
-  bringIntoForce(books, { ...next, successions: books.roster.successions });
+  bringIntoForce(books, { ...next, successions: books.roster.successions }, books.nextDealing);
   cutOff(books, KEEPERS);
 }
 
-function bringIntoForce(books: Books, roster: pb.Roster): void {
+function bringIntoForce(books: Books, roster: pb.Roster, dealing?: pb.Dealing): void {
   const ids = ({ keepers }: pb.Roster) => keepers.map(({ id }) => id).join();
   if (ids(roster) !== ids(books.roster)) books.recovery &&= { ...books.recovery, keepersAt: books.now };
   books.roster = roster;
-  books.nextRoster = undefined;
+  books.dealing = dealing;
+  books.nextRoster = books.nextDealing = undefined;
   books.activation.forgetFormerKeepers();
 }

@@ -47,6 +47,7 @@ test("every hash and the brief of rules 2 match their vectors", () => {
     recovered: of(pb.SuccessionSchema, (n, m) => hashes.recoveredHash(hashes.successionHash(n, 2, m.key))),
     countersignature: of(pb.OrderSchema, (n, m) => hashes.countersignedHash(hashes.orderHash(n, m))),
     prepared: of(pb.RosterSchema, hashes.preparedHash),
+    "prepared-dealing": of(pb.OrderSchema, (n, m) => hashes.preparedHash(n, m.roster ?? assert.fail(), m.dealing)),
     "joint-signature": of(JointKeySchema, (n, m) => memberHash(jointKey(m.threshold, m.members), n)),
     instruction: of(pb.InstructionSchema, hashes.instructionHash),
     enrolment: of(pb.EnrolmentSchema, hashes.enrolmentHash),

@@ -12,6 +12,7 @@ import { Court as OldCourt } from "../../src/rules2/court.js";
 import { inheritVotes } from "../../src/upgrade.js";
 import { backup, batchSigner, closing, heartbeat, someSigner } from "./batches.js";
 import type { Signer } from "./cast.js";
+import { confirmation } from "./dealings.js";
 import * as hosts from "./hosts.js";
 import * as keepers from "./keepers.js";
 import { Keyring } from "./keyring.js";
@@ -233,6 +234,7 @@ export class Invention {
     if (scene.version >= 5 && dice.oneIn(odds.backup)) fresh.push(backup(scene));
     if (dice.oneIn(brief ? 2 : odds.order)) fresh.push(order(scene));
     if (scene.version >= 4 && scene.books.nextRoster && dice.oneIn(odds.join)) fresh.push(keepers.join(scene));
+    if (scene.version >= 7 && dice.oneIn(25)) fresh.push(confirmation(scene));
     const sealed = stage.phase === "sealed" || stage.phase === "court";
     if (scene.version > 1 && sealed && dice.oneIn(odds.haste)) fresh.push(orderAtOnce(scene));
     if (scene.version > 1 && dice.oneIn(odds.goodbye)) fresh.push(hosts.goodbye(scene));

@@ -8,6 +8,7 @@ import { authorOf, mayPost, operatorKey } from "../../src/keys.js";
 import { newJointSigner, newSigner, type Signer } from "./cast.js";
 import { recall, seenIndex } from "./operator.js";
 import { phaseOf } from "./reach.js";
+import { dealingFor } from "./dealings.js";
 import type { Kind, Scene } from "./scene.js";
 
 const POSTS = ["claim", "opening", "ballot", "goodbye"] as const;
@@ -165,13 +166,14 @@ export class Keyring {
 
   order(value: pb.Order, by?: Uint8Array, sound = false): Kind {
     const { network, networkId, roster } = this.scene.books;
+    value.dealing = dealingFor(this.scene, value);
     if (
       this.scene.isMarket &&
       value.roster?.commits.length &&
       value.roster.generation > roster.generation &&
       !this.scene.dice.oneIn(3)
     )
-      value.prepared = this.scene.signAsGroup(hashes.preparedHash(networkId, value.roster));
+      value.prepared = this.scene.signAsGroup(hashes.preparedHash(networkId, value.roster, value.dealing));
     const hash = hashes.orderHash(networkId, value);
     return {
       case: "order",

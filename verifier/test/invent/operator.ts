@@ -7,6 +7,7 @@ import { at, EMPTY, greatest } from "../../src/frame.js";
 import { orderHash, orderedRosterHash, paramsHash } from "../../src/hashes.js";
 import { nextGeneration } from "../../src/rosters.js";
 import { newSigner } from "./cast.js";
+import { dealingFor } from "./dealings.js";
 import type { Kind, Scene } from "./scene.js";
 import { inventParams } from "./start.js";
 
@@ -93,7 +94,7 @@ export function release(scene: Scene): Kind {
 
 export function signOrder(scene: Scene, unsigned: pb.Order, seen = seenIndex(scene)): Kind {
   const { operator, books } = scene;
-  const value = { ...unsigned, seenIndex: seen };
+  const value = { ...unsigned, dealing: dealingFor(scene, unsigned), seenIndex: seen };
   return { case: "order", value: { ...value, signature: operator.sign(orderHash(books.networkId, value)) } };
 }
 
