@@ -20,19 +20,23 @@ import (
 // boastingBackup, once it is given an ID, says that that backup has the whole log, and writes nothing.
 type boastingBackup struct {
 	backups.Target
-	id *atomic.Uint64
+	*boast
 }
+
+// boast has the ID of the backup that a keeper is to boast of, and the last entry that it has boasted of.
+type boast struct{ id, index atomic.Uint64 }
 
 func (b boastingBackup) Append(ctx context.Context, log backups.Log, listed backups.Listed) (*pb.Backup, error) {
 	if id := b.id.Load(); id != 0 {
+		b.index.Store(log.End)
 		return &pb.Backup{Id: id, Index: log.End}, nil
 	}
 	return b.Target.Append(ctx, log, listed)
 }
 
-// withBoastingFeeder returns keepers of which the first few feed a backup, and the ID of which keeper 1 boasts.
-func withBoastingFeeder(t *testing.T, d *backupDisk, options keepertest.Options, feeders uint64) (*keepertest.Cluster, *atomic.Uint64) {
-	boastsOf := new(atomic.Uint64)
+// withBoastingFeeder returns keepers of which the first few feed a backup, and the boast of keeper 1.
+func withBoastingFeeder(t *testing.T, d *backupDisk, options keepertest.Options, feeders uint64) (*keepertest.Cluster, *boast) {
+	boastsOf := new(boast)
 	options.Configure = func(id uint64, config *keeper.Config) {
 		if id <= feeders {
 			d.feedFrom(config)
@@ -72,9 +76,13 @@ func TestOneFaultyKeepersWordOnABackupReleasesNoPayment(t *testing.T) {
 			if c.rules >= protocol.Version7 {
 				get(0, cluster.AsOperator().AddBackups(t.Context(), 0, 0))
 			}
-			boastsOf.Store(awaitBackups(cluster, 1)[0].GetId())
+			boastsOf.id.Store(awaitBackups(cluster, 1)[0].GetId())
 			d.fail()
 			wantWithheld(t, "a debit", debit(t, impatient(t, cluster, cluster.Network), "second"))
+			cluster.Until("the record has the false word", func() bool {
+				leader := cluster.Leader()
+				return boastsOf.index.Load() >= leader.GetBookedIndex() && leader.GetApplied() > boastsOf.index.Load()
+			})
 			wantWithheld(t, "its repeat, once the record has the false word,", debit(t, impatient(t, cluster, cluster.Network), "second"))
 			d.down.Store(false)
 			get(0, debit(t, cluster.AsOperator(), "second"))
@@ -93,7 +101,7 @@ func TestOneFaultyLoneFeederReleasesNoPaymentEarly(t *testing.T) {
 	now := get(c.Client.GetSettings(t.Context(), new(pb.GetSettingsRequest)))
 	order := &pb.Order{Id: "list", Epoch: 1, SeenIndex: now.GetIndex(), ListBackups: []*pb.ListedBackup{{Id: id}}}
 	get(c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)}))
-	boastsOf.Store(id)
+	boastsOf.id.Store(id)
 	d.fail()
 	awaitWordOfKeeper1(t, c, id)
 	wantWithheld(t, "a debit that the backup lacks", debit(t, impatient(t, c, c.Network), "payout"))
@@ -105,7 +113,7 @@ func TestOneFaultyKeeperInventsNoBackup(t *testing.T) {
 	const invented = 17
 	c, boastsOf := withBoastingFeeder(t, newBackupDisk(t), keepertest.Options{Keepers: 3}, 3)
 	sound := listBackup(t, c)
-	boastsOf.Store(invented)
+	boastsOf.id.Store(invented)
 	awaitWordOfKeeper1(t, c, invented)
 	get(0, c.AsOperator().AddBackups(t.Context(), 0, 0))
 	get(0, c.AsOperator().SetBackupsClosed(t.Context(), true))

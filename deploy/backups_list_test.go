@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,21 +26,55 @@ func cautious(c *keepertest.Cluster) operator.Operator {
 
 func TestAFeederWaitsForItsBackupWhileNoneIsListed(t *testing.T) {
 	testmode.Full(t)
+	for _, rules := range []uint32{protocol.Version6, protocol.Version} {
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
+			t.Parallel()
+			d, feeds := newBackupDisk(t), true
+			c := keepertest.New(t, keepertest.Options{From: keepertest.BooksOfRules(t, rules), Configure: func(_ uint64, config *keeper.Config) {
+				if d.feedFrom(config); !feeds {
+					config.Backup = nil
+				}
+			}})
+			if rules == protocol.Version6 {
+				forgetUnderRules6(t, c)
+				get(0, c.AsOperator().ForgetBackup(t.Context(), ledger.UnopenedBackup))
+			} else {
+				get(0, c.AsOperator().ForgetBackup(t.Context(), listBackup(t, c)))
+			}
+			c.Play()
+			awaitBackups(c, 0)
+			d.fail()
+			wantWithheld(t, "a debit that no backup has", debit(t, impatient(t, c, c.Network), "payout"))
+			c.Stop(1)
+			feeds = false
+			c.Start(1)
+			get(0, debit(t, c.AsOperator(), "payout"))
+		})
+	}
+}
+
+// forgetUnderRules6 leaves backup 0 in the place of the only one. It closes the list, or the feeder would list its backup again.
+func forgetUnderRules6(t *testing.T, c *keepertest.Cluster) {
+	id := awaitBackups(c, 1)[0].GetId()
+	get(0, c.AsOperator().SetBackupsClosed(t.Context(), true))
+	get(0, c.AsOperator().ForgetBackup(t.Context(), id))
+}
+
+func TestUnderRules6KeepersWithNoBackupWaitForTheSuccessorOfAForgottenOne(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
-	d, feeds := newBackupDisk(t), true
-	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) {
-		if d.feedFrom(config); !feeds {
-			config.Backup = nil
+	d := newBackupDisk(t)
+	c := keepertest.New(t, keepertest.Options{Keepers: 5, From: keepertest.BooksOfRules(t, protocol.Version6), Configure: func(id uint64, config *keeper.Config) {
+		if id == 1 {
+			d.feedFrom(config)
 		}
 	}})
-	get(0, c.AsOperator().ForgetBackup(t.Context(), listBackup(t, c)))
 	c.Play()
-	awaitBackups(c, 0)
+	forgetUnderRules6(t, c)
 	d.fail()
 	wantWithheld(t, "a debit that no backup has", debit(t, impatient(t, c, c.Network), "payout"))
-	c.Stop(1)
-	feeds = false
-	c.Start(1)
+	d.down.Store(false)
+	get(0, c.AsOperator().SetBackupsClosed(t.Context(), false))
 	get(0, debit(t, c.AsOperator(), "payout"))
 }
 
@@ -110,9 +145,7 @@ func TestTheWaitForASuccessorOutlastsAnUpgradeAndEndsWithOne(t *testing.T) {
 	t.Parallel()
 	d, ctx := newBackupDisk(t), t.Context()
 	c := keepertest.New(t, keepertest.Options{From: keepertest.BooksOfRules(t, protocol.Version6), Configure: func(_ uint64, config *keeper.Config) { d.feedFrom(config) }})
-	id := awaitBackups(c, 1)[0].GetId()
-	get(0, c.AsOperator().SetBackupsClosed(ctx, true))
-	get(0, c.AsOperator().ForgetBackup(ctx, id))
+	forgetUnderRules6(t, c)
 	c.Until("the keeper says that its backup does not count", func() bool { return strings.Contains(c.Status(1).GetBackupTrouble(), "is closed") })
 	c.Until("it is activated", func() bool {
 		_, err := cautious(c).Activate(ctx, 0, time.Minute)

@@ -53,7 +53,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	if role != protocol.NoRole {
 		done.AmountsHash = protocol.AmountsHash(o)
 	}
-	done.CouldNotDebit = s.rules() == protocol.Version6 && !may(grant, pb.Right_RIGHT_DEBIT)
+	done.CouldNotDebit = s.hasRules6() && !may(grant, pb.Right_RIGHT_DEBIT)
 	return func(l *Ledger) {
 		useQuota(l)
 		l.carryOut(o, done)

@@ -3,45 +3,26 @@ package operator
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
 	"time"
 
 	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // PastDebit returns the first order under an ID whose key may have had the right to debit, or nil.
 func (o Operator) PastDebit(ctx context.Context, id string) (*pb.PastOrder, error) {
 	for taken := 0; ; taken++ {
 		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: weights.SpareID(id, 0, taken)})
-		if now.GetOrder().GetCouldNotDebit() {
+		if sendsDebitsOn(now.GetOrder()) {
 			continue
 		}
 		for _, past := range ordersIn(now) {
-			if mayDebit(past.GetRole(), now) {
+			if couldDebit(past) {
 				return past, nil
 			}
 		}
 		return nil, err
 	}
-}
-
-// mayDebit reports whether a role's keys may have the right. One that no key has any more is judged by its name.
-func mayDebit(role string, now *pb.GetSettingsResponse) bool {
-	debit, isGranted := protocol.RightName(pb.Right_RIGHT_DEBIT), false
-	for _, g := range now.GetGrants() {
-		if protocol.RoleOf(protocol.Version7, g) != role {
-			continue
-		}
-		if slices.Contains(g.GetRights(), pb.Right_RIGHT_DEBIT) {
-			return true
-		}
-		isGranted = true
-	}
-	_, isRight := pb.Right_value["RIGHT_"+strings.ToUpper(role)]
-	return role == debit || !isGranted && !isRight
 }
 
 // ErrNoPayout means that the rules did not hold an order's rows to what was due, and to the addresses in force.

@@ -104,21 +104,11 @@ func (done PastOrders) HasDebit(paid Receipt) bool {
 		case part >= 0:
 			left -= protocol.MaxTransfers - len(orders[part].GetShort())
 			id = seriesID{given: paid.ID, before: id.before + protocol.MaxTransfers}
-		case slices.ContainsFunc(orders, (*pb.PastOrder).GetCouldNotDebit):
+		case slices.ContainsFunc(orders, sendsDebitsOn):
 			id = id.next()
 		default:
 			return false
 		}
 	}
 	return true
-}
-
-// couldDebit is false for an order of a role that is named after another right, as only that of a key that may not debit is.
-func couldDebit(o *pb.PastOrder) bool {
-	for right := range pb.Right_name {
-		if pb.Right(right) != pb.Right_RIGHT_DEBIT && o.GetRole() == protocol.RightName(pb.Right(right)) {
-			return false
-		}
-	}
-	return !o.GetCouldNotDebit()
 }

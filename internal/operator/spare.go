@@ -21,6 +21,15 @@ type seriesID struct {
 
 func (id seriesID) next() seriesID { return seriesID{id.given, id.before, id.taken + 1} }
 
+// sendsDebitsOn reports whether a past order has every debit take the next ID of the series. One with a role does not:
+// a key of another role would stay at this ID, and take the same rows again.
+func sendsDebitsOn(past *pb.PastOrder) bool {
+	return past.GetCouldNotDebit() && past.GetRole() == protocol.NoRole
+}
+
+// couldDebit reports whether the key that gave an order had the right to debit, as far as its rules noted that.
+func couldDebit(past *pb.PastOrder) bool { return !past.GetCouldNotDebit() }
+
 // lookUp gives an order its ID, and returns the record. If that has an Order, this one is made its repeat, or refused.
 func (o Operator) lookUp(ctx context.Context, order *pb.Order, id seriesID, direction Direction) (*pb.GetSettingsResponse, error) {
 	order.Id = weights.SpareID(id.given, id.before, id.taken)
@@ -29,7 +38,7 @@ func (o Operator) lookUp(ctx context.Context, order *pb.Order, id seriesID, dire
 	switch {
 	case err != nil:
 		return now, err
-	case direction != Credit && past.GetCouldNotDebit():
+	case direction != Credit && sendsDebitsOn(past):
 		return o.lookUp(ctx, order, id.next(), direction)
 	}
 	refusal := chooseRepeated(now, func(past *pb.PastOrder) error { return o.makeRepeat(ctx, order, past) })

@@ -166,7 +166,7 @@ function enter(books: Books, order: pb.Order, role: string, mayName: boolean, gr
   if (order.resetPeak !== undefined) books.resetPeaks.add(order.resetPeak);
   if (order.upgrade) books.activation.order(order.upgrade);
   if (order.recovery) appoint(books, books, order.recovery);
-  const couldNotDebit = books.rules === 6 && !!grant && !grant.rights.includes(pb.Right.DEBIT);
+  const couldNotDebit = books.rules >= 6 && !!grant && !grant.rights.includes(pb.Right.DEBIT);
   const past = {
     id: order.id,
     short,

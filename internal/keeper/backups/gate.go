@@ -27,7 +27,7 @@ func (f *Feeder) Lacks(index uint64) (_ bool, changed <-chan struct{}) {
 		return false, nil
 	case view.Rules() < protocol.Version7:
 		// The list is then one keeper's word, so a feeder must see for itself.
-		return len(listed) == 0 || seen == nil || view.Backup(seen.GetId()) != nil, looked
+		return len(listed) == 0 || seen == nil || view.Backup(seen.GetId()) != nil, looked // guard: own-backup
 	}
 	return len(listed) == 0 && f.lastFed(view).GetIndex() < index, applied
 }

@@ -2009,7 +2009,7 @@ type PastOrder struct {
 	Epoch       uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The transfers that were left out, counted from 0.
 	Short []uint32 `protobuf:"varint,60,rep,packed,name=short,proto3" json:"short,omitempty"`
-	// The key that gave it could not debit, so it is no earlier try of any debit. Rules 7 have `role` instead.
+	// The key that gave it could not debit, so it is no earlier try of any debit.
 	CouldNotDebit bool `protobuf:"varint,60001,opt,name=could_not_debit,json=couldNotDebit,proto3" json:"could_not_debit,omitempty"`
 	// The role of the key that gave it. Empty for the operator's key, and before rules 7.
 	Role string `protobuf:"bytes,70001,opt,name=role,proto3" json:"role,omitempty"`

@@ -37,7 +37,10 @@ var guards = map[string]map[string]bt.Mutation{
 		"its copy of each entry":             bt.Never("same-entries"),
 		"its copy of an epoch's ending":      bt.Rewrite("same-ending", "!$same", "false && $same"),
 	},
-	"deploy": {"a second feeder's word": bt.Rewrite("two-feeders", "$words >= $needed", "$words > 0")},
+	"deploy": {
+		"a second feeder's word":                           bt.Rewrite("two-feeders", "$words >= $needed", "$words > 0"),
+		"a keeper's own look at its backup, under rules 6": bt.Rewrite("own-backup", "$unlisted || $own", "false && ($0)"),
+	},
 }
 
 var guardsOfTheLog = map[string]bt.Mutation{
