@@ -53,6 +53,10 @@ what a lost debit would pay twice, and any IDs that the operator names. It print
 `--ended` stays, since it alone refuses last night's copy when no flag is given. The manual took that time from alerts, which fire minutes late, so
 the true backup was refused. It now takes it from the last sample of the metrics, which errs early.
 
+**A wrong guess.** A receipt is matched by its ID, and under rules 7 several roles can use one. The first check judged from a role's name whether it could debit.
+A model tester credited 1 under a payout's ID with a deposit key of the role `shop`, and a copy that lacked the payout passed. Today's grants would not tell either, once
+that key is revoked. The record now notes with each order that its key could not debit. Another role's *debit* under the same ID still passes: a receipt lacks the short rows, so the content's hash cannot be worked out from it.
+
 ## A linked `archive/`
 
 `os.Root` follows no link out of a folder, so moving `archive/` to a larger volume stopped all payments. A feeder now also holds the link's target open.
