@@ -13,7 +13,7 @@ const (
 	// commitTicks is how long a view may commit nothing that it has begun on or taken.
 	commitTicks = 2 * second
 	// Time does not count while bytes arrive or disks are slow. A faulty leader can drip bytes, so that lasts for pauseTicks at most.
-	pauseTicks = 10 * second
+	pauseTicks = 8 * second
 	// No other leader could do with fewer round trips and writes. The writes allow for a change of view, and for waiting behind one another.
 	tripsACommit, writesACommit = 3, 12
 	// busyBytes committed in a second show that the log is full, and not stuck.

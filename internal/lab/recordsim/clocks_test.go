@@ -34,6 +34,7 @@ func (c *cluster) skew(ms int64, ids ...uint64) {
 func apart(a, b int64) int64 { return max(a-b, b-a) }
 
 func TestOneWrongClockMovesNothing(t *testing.T) {
+	testmode.Full(t)
 	for _, size := range []struct{ keepers, up int }{{6, 6}, {6, 4}, {5, 5}, {5, 4}, {5, 3}, {3, 3}, {3, 2}} {
 		for _, wrong := range []uint64{1, 2} { // the leader, and a follower
 			t.Run(fmt.Sprintf("keeper %d of %v", wrong, size), func(t *testing.T) {
@@ -54,6 +55,7 @@ func TestOneWrongClockMovesNothing(t *testing.T) {
 }
 
 func TestTwoWrongClocksOfFiveMoveNothingWhileOthersAreCutOff(t *testing.T) {
+	testmode.Full(t)
 	for _, skewMs := range []int64{15 * second, -15 * second} {
 		for _, wrong := range [][]uint64{{1, 2}, {2, 3}} {
 			for _, cutOff := range [][]uint64{{4, 5}, {1, 5}, {5}} {

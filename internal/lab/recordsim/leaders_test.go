@@ -126,6 +126,7 @@ func TestLeadersThatAreAllSlowAreRelievedEverMoreRarely(t *testing.T) {
 }
 
 func TestAShortOneWayCutAccusesNoLeader(t *testing.T) {
+	testmode.Full(t)
 	for _, cutMs := range []int64{1300, 2100, 2600, 4100, 8100, 8600, 17_100} {
 		c := running(t, 5)
 		cutAt := c.nowMs + 3*second
@@ -239,4 +240,36 @@ func TestKnownIssueAFarFollowerOfThreeSlowsTheOthersReads(t *testing.T) {
 	c.run(5 * second)
 	tookMs := c.readMs(2)
 	knownbug.Want(t, tookMs < oneWayMs, "a read at the near follower took %d ms of virtual time", tookMs)
+}
+
+func TestKeepersThatCannotCommitSaySoAndKeepTheirProposals(t *testing.T) {
+	c := running(t, 3)
+	c.lose(withoutRounds)
+	saidSo := false
+	for i := range 20 {
+		c.propose(1, fmt.Sprint("must wait ", i))
+		c.run(500)
+		saidSo = saidSo || strings.Contains(c.status(1).Waiting, "not reaching")
+	}
+	c.want(saidSo && !c.has(1, "must wait 0"), "the status has not said that nothing is committed")
+	c.lose(nil)
+	c.commit(1)
+	for i := range 20 {
+		c.want(c.has(1, fmt.Sprint("must wait ", i)), "proposal %d has not outlasted the outage", i)
+	}
+}
+
+func TestReadsLoseNoTimeWithAMinority(t *testing.T) {
+	const reads = 200
+	c := running(t, 6)
+	for _, pair := range [][]uint64{{2, 3}, {4, 5}} {
+		c.partition(pair)
+		var lostMs int64
+		for range reads {
+			lostMs += max(c.readMs(1)-4, 0)
+		}
+		c.want(lostMs <= 3*tickMs, "without keepers %v, reads lost %d ms", pair, lostMs)
+		c.partition()
+		c.run(2 * second)
+	}
 }

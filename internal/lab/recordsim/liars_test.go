@@ -98,7 +98,7 @@ func TestALeaderThatFeignsSlownessIsSoonRelieved(t *testing.T) {
 			c.lie(drips)
 			c.repeat(tickMs, c.liar.scheme)
 			tookMs := c.insist(minute, itemOf, 2, 3)
-			c.want(tookMs <= 14*second, "among %d keepers, it has held two followers' proposals for %d ms", count, tookMs)
+			c.want(tookMs <= 12*second, "among %d keepers, it has held two followers' proposals for %d ms", count, tookMs)
 		}
 	}
 }
@@ -214,6 +214,7 @@ func TestAFollowerCannotMoveRecordTime(t *testing.T) {
 }
 
 func TestAFollowerCausesNoElectionAndHoldsNothingUp(t *testing.T) {
+	testmode.Full(t)
 	for _, name := range allHabits {
 		t.Run(string(name), func(t *testing.T) {
 			c := lying(t, 5)

@@ -106,7 +106,7 @@ func TestLargeEntriesOnThinLinksAccuseNoLeader(t *testing.T) {
 	}
 }
 
-// A keeper cannot tell a batch that is over ten seconds on the wire from a leader that drips bytes.
+// A keeper cannot tell a batch that is about ten seconds on the wire from a leader that drips bytes.
 func TestKnownIssueLargeEntriesOnThinLinksCauseElections(t *testing.T) {
 	testmode.Full(t)
 	elections := playThinLinks(t, 2)

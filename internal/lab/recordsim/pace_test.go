@@ -48,6 +48,7 @@ func (c *cluster) each(change func(*keeper), ids ...uint64) {
 func hang(k *keeper) { k.machineHangs = true }
 
 func TestAKeeperThatGetsNothingDoneLagsAndGivesUpTheLead(t *testing.T) {
+	testmode.Full(t)
 	for _, fault := range []struct {
 		name, reason string
 		strike       func(k *keeper)
@@ -96,6 +97,7 @@ func TestAKeeperThatLagsOrRecoversIsLiveButNotWorking(t *testing.T) {
 }
 
 func TestALongApplyOnEveryKeeperTakesNoMajorityOut(t *testing.T) {
+	testmode.Full(t)
 	for _, test := range []struct {
 		seconds    [5]int64
 		mayLagMost int
@@ -148,6 +150,7 @@ func TestALaggingKeeperHandsOnWhatOnlyItHolds(t *testing.T) {
 }
 
 func TestPostsDoNotHideAHangOfAllKeepers(t *testing.T) {
+	testmode.Full(t)
 	for _, hangMs := range []int64{20 * second, 90 * second} {
 		for _, count := range []int{1, 3, 5} {
 			c := running(t, count)
@@ -161,6 +164,7 @@ func TestPostsDoNotHideAHangOfAllKeepers(t *testing.T) {
 }
 
 func TestBusyKeepersAndAStuckMinorityLeaveNoGap(t *testing.T) {
+	testmode.Full(t)
 	for name, strike := range map[string]func(*cluster){
 		"each entry takes all the time that there is": func(c *cluster) { c.each(func(k *keeper) { k.applyMs = loadStepMs }, c.ids...) },
 		"a burst takes 8 s to apply": func(c *cluster) {
@@ -274,6 +278,7 @@ func TestKeepersWithVerySlowDisksElectOnceAndKeepTheirLeader(t *testing.T) {
 }
 
 func TestNoKeeperLagsForADiskThatIsAsQuickAsMost(t *testing.T) {
+	testmode.Full(t)
 	c := running(t, 5)
 	for _, id := range []uint64{3, 4, 5} { // their writes end at different times
 		c.at(id).writeMs = 6 * second

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func (c *cluster) stopAllBut(ids ...uint64) {
@@ -61,6 +62,7 @@ func TestAKeeperOfADeadMinorityIsReplaced(t *testing.T) {
 
 // In each, a bare majority of the new roster is left, of whom some have missed the change. They have 10 s to elect a leader.
 func TestKeepersThatMissedAChangeServeInABareMajority(t *testing.T) {
+	testmode.Full(t)
 	for name, change := range map[string]struct {
 		before                    int
 		after, missing, surviving []uint64
