@@ -4,7 +4,7 @@ The engine of signed votes must bear all that the Raft replica bore. The replica
 A model that had not written the engine rewrote them on the world of `internal/lab/recordsim`, from outside: a script may lose, delay or change messages, and read a keeper's status.
 Loads, faults and limits were kept, except where the last section says otherwise. No second reader has checked this page yet.
 
-The first run failed 20 of about 100. [The simulation's page](simulating-the-record.md) has the causes.
+The first run failed 23 of about 85, three of them by errors of the port. [The simulation's page](simulating-the-record.md) has the causes.
 
 Names below lack the prefix `Test`. A test that is not listed has the same name in `internal/lab/recordsim` or `internal/consensus/engine`.
 
@@ -69,7 +69,7 @@ Each old name begins with `KnownIssue`. They stay open for networks on Raft.
 - `AnOldDiskServesNothingBesideAKeeperThatMissedItsOwnRemoval` **fails on signed votes, and was dropped.** After two keepers have become one, the removed one can lead an old disk of the other into the generation in which that is alone, and it then serves. A lone keeper bears no old disk on either engine, but Raft caught this one case.
 - `NoFollowerComplainsOfALeaderThatIsOnlySlow` keeps three of its five cases. The two with only some narrow links fail, and are now part of the known issue of thin links.
 - `TheRecordGoesOnIfOnlyItsLeaderRemembersFastClocks` wants commits, and no longer the survival of an item that was never confirmed.
-- `ASmallProposalPassesABurst...` allows one block past the window. `TheLeaderDoesNotSendAFollowersLargeProposalOn` allows the leader a quarter of a batch's bytes, not a tenth, as beats are larger. `LeadersThatAreAllSlow...` delays batches of 16 KiB, as smaller ones now share the beats' lane.
+- `ASmallProposalPassesABurst...` allows one block past the window. `LeadersThatAreAllSlow...` delays batches of 16 KiB, as smaller ones now share the beats' lane.
 - The scripts of slow links now tell a keeper that bytes are arriving, as the transport does. `AKeeperThatCannotKnowTheTime...` hides the others' clocks, and no longer all their messages.
 - A halt for two histories names the keepers that signed both certificates only where one has them. The ported test does not ask for the name.
-- `RunnerRefillsAWipedKeeper...` and `RunnerReplacesTheLeader...` are played on nodes, and on runners only by the keeper's own suite. `AnUnknownEntryFormatHaltsTheKeeper` and `AKeeperThatDropsALoggedEntry...` are not ported.
+- `RunnerRefillsAWipedKeeper...` and `RunnerReplacesTheLeader...` are played on nodes, not on runners. `AnUnknownEntryFormatHaltsTheKeeper` and `AKeeperThatDropsALoggedEntry...` are not ported.

@@ -329,7 +329,31 @@ func TestAKeeperThatLiesAboutItsLogUndoesNoCommitAmongSix(t *testing.T) {
 	c.expectSurvival()
 }
 
-// A bare majority commits x. The rest get no block, and from the liar only old locks.
+// readsStale has a bare majority commit x. The rest get old locks from the liar, and no vote, offer or proof from those who are silent.
+// It reports whether the last keeper finishes a read without x in some time.
+func readsStale(t *testing.T, count int, silent, isLost matcher, withinMs int64) bool {
+	c := lying(t, count)
+	victim, misled := c.at(uint64(count)), c.ids[majorityOf(count):]
+	stale := new(victim.State()).LockHead()
+	c.lose(to(misled...).and(func(m engine.Message) bool {
+		if extent, is := m.Body.(*engine.Extent); is && m.From == 1 {
+			extent.Lock = stale
+		}
+		return silent(m) && (withoutRounds(m) || is[*engine.Offer](m)) || isLost(m)
+	}))
+	c.offer(2, "x")
+	c.until("x to be committed", func() bool { return c.has(2, "x") })
+	round, isStale := c.read(victim), false
+	c.want(round != 0, "the read is refused")
+	for range withinMs {
+		c.run(1)
+		isStale = isStale || victim.readsDone >= round && !c.has(victim.id, "x")
+	}
+	c.lose(nil)
+	c.readMs(victim.id)
+	return isStale
+}
+
 func TestALeaderMakesNoLookUpStale(t *testing.T) {
 	for _, test := range []struct {
 		count  int
@@ -338,32 +362,12 @@ func TestALeaderMakesNoLookUpStale(t *testing.T) {
 		{3, from()}, {4, from()}, {5, from()}, {6, from()}, {7, from()}, {5, from(2).and(to(5))},
 		{6, from(2, 3).and(to(5, 6))}, {6, from(2, 3).and(to(6))},
 	} {
-		c := lying(t, test.count)
-		victim, misled := uint64(test.count), c.ids[majorityOf(test.count):]
-		stale := new(c.at(victim).State()).LockHead()
-		c.lose(func(m engine.Message) bool {
-			if !slices.Contains(misled, m.To) {
-				return false
-			}
-			switch body := m.Body.(type) {
-			case *engine.Extent:
-				if m.From == 1 {
-					body.Lock = stale
-				}
-			case *engine.Beat:
-				body.Votes, body.LockProof, body.CommitProof = nil, nil, nil
-			case *engine.Votes, *engine.Offer:
-				return true
-			}
-			return test.isLost(m)
-		})
-		c.propose(2, "x")
-		c.want(c.has(2, "x"), "nothing was committed")
-		round := c.read(c.at(victim))
-		c.run(400)
-		c.want(round != 0 && c.at(victim).readsDone < round, "among %d keepers, a read lacks an entry that was committed before it", test.count)
-		c.lose(nil)
-		c.readMs(victim)
+		if readsStale(t, test.count, from(1), test.isLost, 5*second) {
+			t.Errorf("among %d keepers, a read lacks an entry that was committed before it", test.count)
+		}
+		if readsStale(t, test.count, from(idsUpTo(test.count)...), test.isLost, 400) {
+			t.Errorf("among %d keepers, a read has not waited for proofs that are late", test.count)
+		}
 	}
 }
 

@@ -208,7 +208,7 @@ func TestTheLeaderDoesNotSendAFollowersLargeProposalOn(t *testing.T) {
 	c.propose(2, large("a"))
 	c.propose(3, large("b"))
 	c.expectEverywhere("a", "b")
-	c.want(sent[1] <= largeBytes/4 && sent[2] <= 4*largeBytes*11/10, "the keepers sent %v bytes", sent)
+	c.want(sent[1] <= largeBytes/10 && sent[2] <= 4*largeBytes*11/10, "the keepers sent %v bytes", sent)
 }
 
 func TestFollowersThatGetNoCopyFetchTheEntry(t *testing.T) {
@@ -252,6 +252,7 @@ func TestSlowPathsBetweenFollowersDoNotHoldUpTheLog(t *testing.T) {
 		began := c.nowMs
 		names = append(names, fmt.Sprint(began))
 		c.propose(2, large(fmt.Sprint(began)))
+		c.run(10) // so that the leader has the large one first
 		c.commit(1)
 		if c.nowMs-began > mostMs {
 			t.Fatalf("a small proposal waited for %d ms of virtual time", c.nowMs-began)
