@@ -152,6 +152,8 @@ var bugs = []bug{
 
 // scripts name the test that catches a bug, where random schedules seldom or never do.
 var scripts = map[string]string{
+	"base-replaces-lock":         "TestABaseReplacesAHigherLock",
+	"leaves-name-view":           "TestLeavesForAnEarlierViewBeginNoLaterOne",
 	"only-timeouts-double":       "TestQuickFailuresBuyALiarNoTime",
 	"batches-between-closings":   "TestAKeeperThatAsksToRejoinWithoutEndStopsNoBatch",
 	"beat-is-for-this-run":       "TestBeatsForAnEarlierRunSetNoClock",
@@ -189,11 +191,10 @@ var scripts = map[string]string{
 	"wanted-is-recent":           "TestALeaderCannotBringBackAnEarlierRoster",
 }
 
-// unitTested are rules that a second check in the engine covers, or that matter only in states which no schedule has reached.
-// The tests of the package named catch them.
+// unitTested are the bugs that the tests of the package named catch. Most are hidden here by a second check in the engine.
 var unitTested = map[string]string{
-	"store-in-view": "voting", "lock-in-view": "voting", "lock-rises": "voting", "base-replaces-lock": "voting",
-	"leaves-name-view": "voting", "one-base-a-view": "voting", "seal-is-a-members": "engine",
+	"store-in-view": "voting", "lock-in-view": "voting", "lock-rises": "voting",
+	"one-base-a-view": "voting", "seal-is-a-members": "engine",
 }
 
 // harmless are the guards whose removal changes nothing, and why.

@@ -282,3 +282,32 @@ func TestAKeeperThatDripsBytesHoldsUpAFetchOnlyBriefly(t *testing.T) {
 	c.run(11 * second)
 	c.want(c.has(4, "y"), "keeper 4 still waits")
 }
+
+// Keeper 6 alone locks x, and its leave is lost. The next view's blocks replace x, so its lock must go too.
+func TestABaseReplacesAHigherLock(t *testing.T) {
+	c := running(t, 6)
+	base := new(c.at(6).State()).LockHead()
+	c.lose(func(m engine.Message) bool { return m.To != 6 && withoutVotes(m, voting.Stored, voting.Locked) })
+	c.propose(1, "x")
+	c.want(base.Below(new(c.at(6).State()).LockHead()), "the story needs keeper 6 to lock x")
+	c.lose(func(m engine.Message) bool { return m.From == 6 || withoutRounds(m) })
+	c.elect(2)
+	s := c.at(6).State()
+	c.want(s.Begun && s.LockHead() == base, "keeper 6 keeps its lock")
+}
+
+func TestLeavesForAnEarlierViewBeginNoLaterOne(t *testing.T) {
+	c := lying(t, 6)
+	c.lose(withoutRounds)
+	c.elect(2)
+	g, earlier := c.generation(), c.at(2).State().View
+	c.lose(func(m engine.Message) bool {
+		if beat, is := m.Body.(*engine.Beat); is && m.From == 1 && len(beat.Leaves) > 0 {
+			beat.Leaves = g.leaves[earlier]
+		}
+		return withoutRounds(m)
+	})
+	c.elect(1)
+	c.run(200)
+	c.want(!c.at(3).State().Begun, "keeper 3 has begun the liar's view")
+}
