@@ -74,6 +74,7 @@ Each block takes two syncs in a row, where Raft's entry took one. Nothing has be
   log nothing else. And a leader that was replaced while its closing was locked came back by it. Both were found on paper.
 - **"A stamp may be 2 s older than the present."** When all clocks jumped forward between a stamp and its offer, sound leaders were
   replaced. The keepers' own tests do that all the time. The check now uses a reading of the clocks that is some seconds old.
+  The other direction did the same: a leader that saw the jump first was "ahead". A beat that contradicts a reading now replaces it at once, and such a stamp gets 0.5 s.
 - **"A keeper may trust a certified stamp that it would not believe."** It needs that after fast clocks. But sound keepers' ceilings differ
   a little, so a liar could have a stamp certified just past two of them, and gain 30 s. The stamp must now be further off than they can differ.
 - **"An item waits in the pool until it is committed."** A batch that the others refuse was then sent again twice a second for ever, and

@@ -81,6 +81,7 @@ func (n *Node) takeBeat(from *link, b *Beat) {
 		from.hitchTick = n.ticks
 	}
 	n.pace.Take(from.id, b.Pace, b.Time, mono)
+	n.time.DropIfJumped(from.id, b.Time)
 	if first := n.time.Take(from.id, b.Time, n.isSoleSource(from)); first {
 		n.sendBeat(from) // so that clocks can be read before the first view begins
 	}

@@ -339,3 +339,30 @@ func TestASealOfAFormerKeeperCountsForNothing(t *testing.T) {
 	c.settle()
 	c.checkSame()
 }
+
+// Each keeper reads the others' clocks anew within two seconds, so for that long they differ on a time that has jumped.
+func TestClocksThatJumpTogetherCostNoLeader(t *testing.T) {
+	for _, down := range []int{0, 2} {
+		c := started(t, 6)
+		for _, k := range c.followers()[:down] {
+			c.crash(k.id)
+		}
+		c.run(3000)
+		leader, jumpMs := c.leader(), int64(0)
+		for range 12 {
+			jumpMs += 1000 + c.rand.Int64N(5000)
+			for _, k := range c.keepers {
+				k.skewMs = jumpMs
+			}
+			for range 10 {
+				c.farMs = 20 + c.rand.Int64N(100) // a reading gives way only to one whose trip was as quick
+				c.propose(leader, "")
+				c.run(300)
+			}
+			if c.leader() != leader || !c.all(func(k *keeper) bool { return !k.trustedStamp }) {
+				t.Fatalf("with %d keepers down, the leader was replaced or a ceiling raised", down)
+			}
+		}
+		c.commit(leader, 3000)
+	}
+}

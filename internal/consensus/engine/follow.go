@@ -21,6 +21,7 @@ type offer struct {
 	stretch
 	checked  voting.Checked
 	earliest recordtime.Reading
+	cameTick int64
 }
 
 func (n *Node) takeOffer(from *link, m *Offer) {
@@ -32,7 +33,7 @@ func (n *Node) takeOffer(from *link, m *Offer) {
 	if vote.Kind != voting.Offer || vote.View != n.state.View || slices.ContainsFunc(v.waiting, isRepeat) || slices.ContainsFunc(v.taken, isRepeat) {
 		return
 	}
-	o := &offer{Offer: *m, stretch: newStretch(m.Parent, m.Links), earliest: n.time.ReadingAgo(lateSeconds*1000, n.readings[0])}
+	o := &offer{Offer: *m, stretch: newStretch(m.Parent, m.Links), earliest: n.time.ReadingAgo(lateSeconds*1000, n.readings[0]), cameTick: n.ticks}
 	if len(m.Links) == 0 || vote.After != m.Parent.Index || vote.Block != o.end() { // guard: offer-names-links
 		return
 	}
@@ -90,6 +91,9 @@ func (n *Node) takeBlocks() {
 			return
 		}
 		o := v.waiting[i]
+		if n.mayBeEarly(o) {
+			return
+		}
 		v.refusal, v.refusedAt = n.findFlaw(o), n.state.Tip
 		if v.refusal != "" || !n.chain.holds(o.Parent) || n.countAtHand(o.stretch) < len(o.steps) || !n.mayClose(o) || !n.chargeLeader(o) {
 			return
@@ -97,6 +101,12 @@ func (n *Node) takeBlocks() {
 		v.waiting = slices.Delete(v.waiting, i, i+1)
 		n.storeBlock(o)
 	}
+}
+
+// mayBeEarly gives a stamp that is ahead a moment, since the leader may only have been the first to see the clocks jump.
+func (n *Node) mayBeEarly(o *offer) bool {
+	stamp := o.Links[0].Stamp
+	return n.ticks-o.cameTick < second/2 && stamp > n.chain.at(n.state.Tip.Index).Stamp && !n.time.Believes(stamp)
 }
 
 // storeBlock is the first round, for the leader and its followers alike.

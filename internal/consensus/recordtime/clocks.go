@@ -101,6 +101,17 @@ func (t *Time) Take(from uint64, b Beat, sole bool) (first bool) {
 	return first
 }
 
+// DropIfJumped comes before Take. It drops the reading of a keeper's clock if a beat proves that wrong, so that the beat is read
+// even if its trip was slower. Otherwise keepers differ for up to keepMs on a time that has jumped.
+func (t *Time) DropIfJumped(from uint64, b Beat) {
+	_, mono := t.clock()
+	p := t.peer(from)
+	trip, prompt := b.Age(mono)
+	if apart := b.WallMs + trip/2 - mono - p.offsetMs; prompt && max(apart, -apart) > (trip+p.tripMs)/2+nearMs {
+		p.read = false
+	}
+}
+
 // Forget drops what is known of a keeper that has restarted.
 func (t *Time) Forget(id uint64) { delete(t.peers, id) }
 
