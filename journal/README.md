@@ -4,6 +4,25 @@ Each page records a design decision: the problem, the options with their numbers
 they were measured then, and a page that later work overturned says so at its top. [The docs](../README.md#docs) state
 the present, and [experiments/](../experiments/README.md) has the designs that lost.
 
+## Version 7
+
+| page | decided or measured |
+| --- | --- |
+| [Signed votes](signed-votes.md) | Two rounds of votes in place of Raft: the options, the choices in building it, and the wrong guesses. |
+| [Closing notes](closing-notes.md) | A host's last raises go to every keeper, and count if two held them at the deadline. |
+| [Bulletins](bulletins.md) | Every keeper signs what each entry did, so answers and news prove themselves. |
+| [The operator states each server's site](stated-sites.md) | Sites travel with the list of relays, under a second signature. |
+| [Second committees are called at once](calls-at-once.md) | Claims whose votes have stopped are gathered into few calls. |
+| [A change's deals are on the record](logged-deals.md) | The order carries the deals, and escrows replace complaints. |
+| [Only an order lists a backup](listed-backups.md) | Two feeders' words release a payment, and a refounding checks receipts. |
+| [One command for payouts](payouts-run.md) | Only the bank's report counts, and numbered payouts show a folder that has lost some. |
+| [Private payout addresses](private-addresses.md) | A salted tag with two encrypted copies, and an address key that carries its forerunner's secret. |
+| [An order's ID belongs to its key's role](roles.md) | No key takes or voids another role's ID, and a repeat stays safe. |
+| [A flood captures no committee](idle-slots.md) | Slots cover nothing in step with the weight that is missing. |
+| [What a cheat still gains](what-a-cheat-still-gains.md) | A second key and a flood under a pool, and what each cure costs. |
+| [Quick tests by default](quick-tests.md) | Slow tests and wide sweeps need a switch, and no known issue passes either way. |
+| [The testers of version 7](testers-of-version-7.md) | Each find, and what became of it. |
+
 ## Work, committees and verdicts
 
 | page | decided or measured |
@@ -612,7 +631,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 89 | [One keeper's false news kept its hosts unpaid](bug-89b-false-news-kept-hosts-unpaid.md) |
 | 89c | [A bad dealer left a sound keeper no share](bug-89c-a-bad-dealer-among-four.md) |
 | new | [One faulty keeper could block a change of keepers, or leave a newcomer no share](bug-new-one-keeper-spoils-a-change.md) |
-| new | [Open: a twin deal spoils stored handovers, and false complaints block a change](bug-new-twin-deals-and-false-complaints.md) |
+| new | [A twin deal spoils stored handovers, and false complaints block a change](bug-new-twin-deals-and-false-complaints.md) |
 | 91 | [A relay refused a claim that it had got sealed](bug-91a-a-sealed-claim-was-too-late.md) |
 | 87 | [A revocation was undone or forgotten, and a takeover ripened in an outage](bug-87r-revocations-in-the-rules.md) |
 | 87, 92 | [Commands said that a stolen key was out, and it was not](bug-87k-commands-left-a-stolen-key-working.md) |
@@ -686,4 +705,8 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | new | [Four small bugs in the fixes of hosts](bug-new-leaving-and-resuming.md) |
 | new | [One old disk lost confirmed orders after two keepers had become three](bug-new-two-keepers-became-three.md) |
 | 111 | [The leads of version 5's testers](bug-111-leads.md) |
+| 116 | [One rule for files of rows](bug-116-one-rule-for-files.md) |
+| 118 | [What a host keeps, and its documented steps](bug-118-a-hosts-folder.md) |
+| 120, 126 | [Figures that were not true](bug-120-wrong-figures.md) |
+| 124 | [After a late epoch, keepers seemed to answer nothing](bug-124-standbys-piled-up.md) |
 | all | [The testers of version 6, and what the fixes cost](testers-of-version-6.md) |

@@ -1,6 +1,6 @@
 // Package knownbug marks the tests of bugs that are still open, which are expected to fail.
 //
-// Such a test is named TestKnownIssue and a short name for the bug, which the README cites. It sets the bug
+// Such a test is named TestKnownIssue and a short name for the bug, which the known issues cite. It sets the bug
 // up as any test would, so that a failure there is a real one, and then states the right behaviour with Want.
 package knownbug
 
