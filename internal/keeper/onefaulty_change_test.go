@@ -64,7 +64,7 @@ func TestATwinDealSpoilsNoKeepersShare(t *testing.T) {
 		spoilt := spoilPiece(deals[1], get(c.Layout.Keys(1).Share(first)), 0)
 		twin := get(keys.NewHandover(a.Request.(*pb.ReshareRequest).GetRoster(), first.GetCommits(), [][]byte{spoilt, deals[2], deals[3]}))
 		request := &pb.PrepareRequest{Handover: twin, Signature: a.Request.(*pb.ReshareRequest).GetSignature()}
-		if _, err := c.Client.At(2).Prepare(t.Context(), request); err != nil {
+		if _, err := c.Client.PatientlyAt(2).Prepare(t.Context(), request); err != nil {
 			t.Errorf("the twin is refused, so this test shows nothing: %v", err)
 		}
 	})

@@ -1,0 +1,35 @@
+# Quick tests by default
+
+**Decision.** `go test ./...` runs the tests that take under half a second of CPU and 3 s in all, a few that play the main job and the stored formats, and a few seeds of each sweep. `ASSAY_TESTS=full` runs everything. CI sets it, and fails if a test is then skipped.
+
+## The problem
+
+At f0e808ab the suite took 35 minutes on two cores. On a busy machine it took 4,795 s of CPU, of which `virtual` had 1,019, `sim` 792, `keeper` 418 and `host` 362.
+
+## Options
+
+Each of the 2,333 tests in the 43 slowest packages ran alone, once, on that busy machine.
+
+| keep tests of at most | tests | CPU, s | wall, s |
+| --- | --- | --- | --- |
+| 0.3 s of CPU, 1 s in all | 1,402 | 129 | 165 |
+| **0.5 s, 3 s** | **1,636** | **219** | **363** |
+| 1 s, 3 s | 1,816 | 346 | 537 |
+| 2 s, 6 s | 2,007 | 579 | 1,036 |
+
+Five minutes of two cores are 600 s, and a first run must compile too. We had guessed that a limit of 2 s would do.
+
+- **A line in each slow test** was chosen. It is 650 lines, but a reader sees it, and a rename keeps it.
+- A list of names for each package would go stale silently.
+- Skipping inside the helper that starts a cluster would leave no cluster in the quick set, though many such tests take 0.1 s.
+- `-short` is opt-in, so the README's command would not be the plain one.
+
+One sweep cannot be cut: with 2 seeds of 60, the test of flipped bits fails its own check that every sort of message was hit. It runs only in full.
+
+## Bug 128: tests that could not fail
+
+- **Seven tests of known issues passed either way.** `WantByChance` is gone. A bug of chance is played until it shows, and the test fails if no try shows it. Seed 56 showed its loss in 1 of 6 runs. Its one fault alone showed it in 3 of 10 at half the cost, and more loss of packets made it no surer: 2 of 10 at both 50% and 70%.
+- **That test also passed if a promise broke.** It now excuses only the lost pay.
+- **The soak ran hosts at nice 10,** and then failed a schedule for their lost claims. They now have the keepers' priority, with which [100 of 100 had passed](overload.md). This was not played again.
+- **Most of the ledger's tests ran only under the newest rules.** CI now runs its quick tests under rules 5 and 6 too. Of about 400, 19 need rules 7 and 33 more need rules 6.
+- **Left:** `TestKeepersThatHangLeaveNoLookUpToOneKeepersWord` still plays one order of keepers. Its slow orders come from the four ways to confirm an answer, which one function is to replace.
