@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/support/merkle"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -114,6 +115,7 @@ func wantNewsOnTime(t *testing.T, mostDials int32, faults ...newsServer) {
 }
 
 func TestNewsComeOnTimeWhateverAServerDoes(t *testing.T) {
+	testmode.Full(t)
 	for name, c := range map[string]struct {
 		faults    []newsServer
 		mostDials int32

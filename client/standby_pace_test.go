@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // The standbys answer probes, and polls one at a time and too slowly, like servers at which the client's address is over its share.
 func TestPollsDoNotPileUpAtAStandbyThatIsBehind(t *testing.T) {
+	testmode.Full(t)
 	virtual(t, func(t *testing.T) {
 		const wait, slowAnswer, polls = 2 * time.Second, 3 * time.Second, 100
 		network, mocks := startRelays(t, 3)

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -38,6 +39,7 @@ func noError(t *testing.T, err error) {
 }
 
 func TestOneShortRowDoesNotBlockAPayoutFileOf4000(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const rows, short = 4000, 1234
 	c, dir := keepertest.New(t, keepertest.Options{}), t.TempDir()
@@ -85,6 +87,7 @@ func TestEarningsAreWrittenOnceAndCanBeDebitedWhileHostsClaim(t *testing.T) {
 }
 
 func TestTheOperatorsKeyIsReplacedAndTheOldOneCanDoNothing(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
 	firstFile, old := textOf(t, c.Layout.Network()), c.AsOperator()
@@ -178,6 +181,7 @@ func refuseRelays(t *testing.T, c *keepertest.Cluster, key protocol.Signer) {
 }
 
 func TestReplacingTheKeyTakesBackWhatAThiefHasFrozen(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c, ctx := keepertest.New(t, keepertest.Options{Keepers: 3}), t.Context()
 	expectOn(t, c, relaysCommand(), 0, "Relay 1", "add", notARelay(t))

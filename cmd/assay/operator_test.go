@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -31,6 +32,7 @@ func balanceOf(t *testing.T, c *keepertest.Cluster, host string) uint64 {
 }
 
 func TestCreditsAndDebitsAreWholeAndSafeToRepeat(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	before := balanceOf(t, c, "host-0")
@@ -61,6 +63,7 @@ func manyRows(key []byte) []weights.Amount {
 }
 
 func TestAnyLegalIDCarriesOutEveryRowOnce(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	rows, longest := manyRows(c.Hosts[0].Public()), strings.Repeat("x", protocol.MaxNameSize-1)
@@ -74,6 +77,7 @@ func TestAnyLegalIDCarriesOutEveryRowOnce(t *testing.T) {
 }
 
 func TestAFileThatTheFirstReleasePaidIsNotPaidTwice(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	key := c.Hosts[0].Public()

@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -42,6 +43,7 @@ func (r *record) shareOfPossible(e ledger.Record) float64 {
 }
 
 func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
+	testmode.Full(t)
 	for name, gaps := range map[string][]struct{ beforeSeal, length time.Duration }{
 		"none":                  {},
 		"over the safe raise":   {{3 * time.Second, 6 * time.Second}},
@@ -73,6 +75,7 @@ func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
 }
 
 func TestHostRaisesInAddedTimeOnlyIfThatKeepsItsPace(t *testing.T) {
+	testmode.Full(t)
 	for name, c := range map[string]struct {
 		// The outage begins so long before the seal. The machine stands still once it has worked for stillAfter.
 		beforeSeal, outage, stillAfter, stillFor time.Duration
@@ -157,6 +160,7 @@ func (d distant) PostNote(_ context.Context, q *pb.PostNoteRequest) (*pb.PostNot
 }
 
 func TestBestClaimOfAKeyOnSeveralMachinesIsSealedAndOpened(t *testing.T) {
+	testmode.Full(t)
 	for _, machines := range []int{2, protocol.MaxRaises + 1} {
 		t.Run(fmt.Sprint(machines), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -191,6 +195,7 @@ func TestClaimThatMetTheLimitIsPostedInTheNextQuarter(t *testing.T) {
 }
 
 func TestHostThatWasCutOffDuringARaiseStillMakesItsLast(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := timedRecord(t)
 		sealAt := r.until(working).GetSealAt()
@@ -208,6 +213,7 @@ func TestHostThatWasCutOffDuringARaiseStillMakesItsLast(t *testing.T) {
 }
 
 func TestHostOnASlowLinkStillMakesItsClosingRaise(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := timedRecord(t)
 		r.start(0, steadyPlan(), oneCore, distant{delay: func() time.Duration { return 800 * time.Millisecond }}.install)
@@ -218,6 +224,7 @@ func TestHostOnASlowLinkStillMakesItsClosingRaise(t *testing.T) {
 }
 
 func TestClosingRaiseThatMissesTheSealIsNoWarning(t *testing.T) {
+	testmode.Full(t)
 	ledgertest.EachRules(t, protocol.Version6, wantNoWarningOfALateClosingRaise)
 }
 
@@ -353,6 +360,7 @@ func TestCancelledStepKeepsOnlyFinishedOutputs(t *testing.T) {
 }
 
 func TestHostWaitsForTheNextEpochWithFewPollsAndBeginsAtOnce(t *testing.T) {
+	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs, p.PeriodMs = 4_000, 600_000 }, testScore)
 		var polls, lastPollEnds atomic.Int64

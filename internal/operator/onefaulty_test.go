@@ -145,6 +145,7 @@ func TestOneFaultyDealerBlocksNoChangeOfKeepers(t *testing.T) {
 }
 
 func TestABadDealWithSoundEscrowsGivesEveryKeeperItsShare(t *testing.T) {
+	testmode.Full(t)
 	r := newRemoval(t)
 	r.faulty, r.victims = 1, []uint64{3, 4}
 	if d := r.wantEveryShare(t); !r.usesFaultyDeal(d.GetDeals()) || len(d.GetEscrows()) != 2*len(d.GetDeals()) {

@@ -342,6 +342,7 @@ func TestASealOfAFormerKeeperCountsForNothing(t *testing.T) {
 
 // Each keeper reads the others' clocks anew within two seconds, so for that long they differ on a time that has jumped.
 func TestClocksThatJumpTogetherCostNoLeader(t *testing.T) {
+	testmode.Full(t)
 	for _, down := range []int{0, 2} {
 		c := started(t, 6)
 		for _, k := range c.followers()[:down] {

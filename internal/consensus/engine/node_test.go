@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestEveryRosterCommitsAndRestarts(t *testing.T) {
@@ -102,6 +103,7 @@ func TestAnEmptyDiskIsRefilled(t *testing.T) {
 }
 
 func TestAKeeperCatchesUpOnManyPagesAndGenerations(t *testing.T) {
+	testmode.Full(t)
 	c := started(t, 4)
 	c.crash(4)
 	c.run(2000)

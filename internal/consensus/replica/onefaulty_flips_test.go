@@ -14,7 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
-var flipSeeds = flag.Uint64("flips", 60, "how many seeds the test of flipped bits runs")
+var flipSeeds = flag.Uint64("flips", testmode.Pick[uint64](2, 60), "how many seeds the test of flipped bits runs")
 
 // flipOnTheWire flips any bit of an encoded message. It favours both ends, where the fields are.
 func flipOnTheWire(r *rand.Rand, _ *Node, m Message) []byte {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
@@ -56,6 +57,7 @@ func TestStalledClaimsAreCalledTogetherWhileTheirBondedSamplesWait(t *testing.T)
 
 // Every slot votes, so each claim's tally is complete by itself, with no silence to wait for.
 func TestClaimsThatStallOneByOneAreGatheredIntoFewCalls(t *testing.T) {
+	testmode.Full(t)
 	const hosts, cartel, group = 300, 75, 15
 	w := newWorld(t, 3, equalWeights(hosts), 0)
 	w.sampleTime = 10 * ms

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -34,6 +35,7 @@ func refoundAndRestore(t *testing.T, place string) (string, error) {
 }
 
 func TestWhicheverCallToTheStoreFailsARefoundingAndARestoreAreWholeOrFail(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	for _, mishap := range buckettest.Mishaps {
 		t.Run(string(mishap), func(t *testing.T) {

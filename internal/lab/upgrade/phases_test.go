@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -44,6 +45,7 @@ func runBeside(t *testing.T, running *sync.WaitGroup, name string, test func(*te
 }
 
 func TestAnOpenEpochFinishesAfterAnUpgrade(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		var networks sync.WaitGroup
 		defer networks.Wait()
@@ -184,6 +186,7 @@ func (n *network) expectClosedOut(was *pb.Epoch) {
 }
 
 func TestHostsThatStayAwayFromAnUpgradeLoseNoFunds(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		var networks sync.WaitGroup
 		defer networks.Wait()
@@ -210,6 +213,7 @@ func TestHostsThatStayAwayFromAnUpgradeLoseNoFunds(t *testing.T) {
 }
 
 func TestAnEpochOfAModuleIsClosedOutAndExplained(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	n, number := settleAlone(t, protocol.Version4, "market")
 	n.expectClosedOut(unpackPhase(t, protocol.Version4, "market").epoch)
@@ -223,6 +227,7 @@ func TestAnEpochOfAModuleIsClosedOutAndExplained(t *testing.T) {
 }
 
 func TestAnOpenEpochWithCheatsFinishesAfterAnUpgrade(t *testing.T) {
+	testmode.Full(t)
 	eachFormat(t, func(t *testing.T, format uint32) {
 		if format > protocol.Version1 {
 			finishWithCheats(t, format)

@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 func TestOneFaultyFeedersForgeryIsNamedBesideASoundKeepersCopy(t *testing.T) {
@@ -55,6 +56,7 @@ func TestOneFaultyFeedersEntriesGetNoSoundKeepersWord(t *testing.T) {
 }
 
 func TestOneFaultyFeedersEpochGetsNoSoundKeepersWord(t *testing.T) {
+	testmode.Full(t)
 	m, sound := newMarket(t), t.TempDir()
 	m.settle(1)
 	data := m.debit("paid")

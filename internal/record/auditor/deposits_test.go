@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -88,6 +89,7 @@ func (m *market) refound() {
 }
 
 func TestFalseCreditsAlertAfterARefoundingWhetherTheAuditorSawThemOrNot(t *testing.T) {
+	testmode.Full(t)
 	m := newMarket(t)
 	m.deposit("seen", 0, 100)
 	m.forge("seen and false", 1, 7)
@@ -105,6 +107,7 @@ func TestFalseCreditsAlertAfterARefoundingWhetherTheAuditorSawThemOrNot(t *testi
 }
 
 func TestAnAlertKeepsAheadOfItsHoldWhenTheDelayChanges(t *testing.T) {
+	testmode.Full(t)
 	m := newMarket(t)
 	m.forge("before it fell", 0, 1)
 	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Hour, nil))
@@ -134,6 +137,7 @@ func TestAnInheritedHoldIsCoveredByMachinesDepositsButNotByAHoldThatHasEnded(t *
 }
 
 func TestAnAuditorSeesEveryHeldCreditWheneverItBegan(t *testing.T) {
+	testmode.Full(t)
 	m := newMarket(t)
 	early, withoutBank := m.dir, t.TempDir()
 	m.wantAlerts(0)
@@ -160,6 +164,7 @@ func TestAnAuditorSeesEveryHeldCreditWheneverItBegan(t *testing.T) {
 }
 
 func TestAFileIsMatchedUnderItsIDAndNoRowTwice(t *testing.T) {
+	testmode.Full(t)
 	m := newMarket(t)
 	get(0, m.AsOperator().Grant(t.Context(), &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: 1_000_000}, m.clerk))
 	rows := slices.Repeat([]weights.Amount{{Key: m.Hosts[0].Public(), Amount: 2}}, protocol.MaxTransfers+1)
@@ -175,6 +180,7 @@ func TestAFileIsMatchedUnderItsIDAndNoRowTwice(t *testing.T) {
 }
 
 func TestOldDepositsCoverNoInheritedSumForAnAuditorWithNoFolder(t *testing.T) {
+	testmode.Full(t)
 	m := newMarket(t)
 	m.deposit("long ago", 0, 100)
 	get(0, m.AsOperator().SetPayoutDelay(t.Context(), time.Millisecond, nil))

@@ -7,11 +7,13 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestTheBooksArePlottedAndHostsRanked(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	s.expect("/books", http.StatusOK, "No epoch is settled yet")

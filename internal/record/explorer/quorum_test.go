@@ -15,11 +15,13 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAShownVerdictOutlastsTheQuorum(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const page = "/epochs/1/hosts/host-0"
 	s := newSite(t, keepertest.Options{Keepers: 3})
@@ -37,6 +39,7 @@ func TestAShownVerdictOutlastsTheQuorum(t *testing.T) {
 }
 
 func TestAFinalOutcomeOpensByIndexAndBeforeItsVerdictWithoutAQuorum(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	const page = "/epochs/1/hosts/host-0"
 	s := newSite(t, keepertest.Options{Keepers: 3})
@@ -105,6 +108,7 @@ func (f *freezer) dial(ctx context.Context, network, address string) (net.Conn, 
 }
 
 func TestSettledPagesOpenWhileMostKeepersHang(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s, f := newSite(t, keepertest.Options{Keepers: 5}), new(freezer)
 	s.Play()
@@ -148,6 +152,7 @@ func (s *site) choice(options client.Options, down string) string {
 }
 
 func TestTheOpenEpochIsShownWhileTwoOfFiveKeepersHang(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s, f := newSite(t, keepertest.Options{Keepers: 5}), new(freezer)
 	options := client.Options{Patience: patience, Spread: []byte("explorer"), Dial: f.dial}
@@ -167,6 +172,7 @@ func TestTheOpenEpochIsShownWhileTwoOfFiveKeepersHang(t *testing.T) {
 }
 
 func TestVerdictsOutlastOtherEpochsAndASurveyThatHangs(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{Keepers: 3})
 	for range keptEpochs {
@@ -207,6 +213,7 @@ func siteWithALiar(t *testing.T) *site {
 }
 
 func TestASilentKeeperLeavesNoPageOnOneKeepersWord(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := siteWithALiar(t)
 	s.Stop(5)
@@ -229,6 +236,7 @@ func TestASilentKeeperLeavesNoPageOnOneKeepersWord(t *testing.T) {
 }
 
 func TestWithoutAQuorumTheExplorerShowsNoWordThatAnotherKeeperGainsays(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := siteWithALiar(t)
 	request := &pb.GetVerdictRequest{Epoch: 1, Host: "host-0"}

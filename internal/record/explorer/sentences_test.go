@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -39,6 +40,7 @@ func TestAnAccountNamedLikeAnEpochIsFound(t *testing.T) {
 }
 
 func TestPagesOfAccountsWithNoPartSayOnlyWhatIsSo(t *testing.T) {
+	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	s.Play()
