@@ -46,6 +46,8 @@ type reputation struct {
 	pending load
 	// It gets no snapshot before snapshotTick, and causes no warning before warnTick.
 	snapshotTick, warnTick int64
+	// It has let a snapshot drip until that was given up. This is remembered until overranUntil.
+	overranUntil int64
 	// It counts as deposed before deposedUntil.
 	deposedUntil       int64
 	signedTwoHistories bool

@@ -145,7 +145,7 @@ func (n *Node) eraAfter(index uint64) int {
 // tickSnapshots asks for one if another keeper no longer has the entries that this one lacks, and none come.
 func (n *Node) tickSnapshots() {
 	s := &n.snapshots
-	if s.transferring || s.askedTick != 0 && n.waitsFor(n.link(s.source), s.askedTick, snapshotTicks, arrivingSnapshotTicks, s.failures) {
+	if s.transferring || s.askedTick != 0 && n.waitsForSnapshot(n.link(s.source)) {
 		return
 	}
 	if s.awaited {
@@ -174,6 +174,18 @@ func (n *Node) tickSnapshots() {
 	n.send(source, &Ask{Snapshot: true})
 }
 
+// waitsForSnapshot gives a keeper that drips bytes its long wait only once in a while, or it could keep this one behind for good.
+func (n *Node) waitsForSnapshot(source *link) bool {
+	s, arrivingTicks := &n.snapshots, arrivingSnapshotTicks
+	if n.ticks < source.overranUntil { // guard: drip-counts-once
+		arrivingTicks = 0
+	}
+	if s.awaited && n.ticks-s.askedTick == arrivingSnapshotTicks {
+		source.overranUntil = n.ticks + deposedTicks
+	}
+	return n.waitsFor(source, s.askedTick, snapshotTicks, arrivingTicks, s.failures)
+}
+
 func (n *Node) sendSnapshot(to *link) {
 	if n.ticks < to.snapshotTick || len(n.cfg.Log.SnapshotData()) == 0 {
 		return
@@ -200,6 +212,9 @@ func (n *Node) takeSnapshot(from *link, m *Snapshot) {
 	if len(snapshot.Seals) < 2 && !n.isSoleSource(from) { // guard: snapshot-has-two-seals
 		s.failure = errUnsealed
 		return
+	}
+	if n.ticks-s.askedTick > pauseTicks {
+		s.passedOver = from.id // another may be quicker, if a second snapshot is needed
 	}
 	if n.chain.holds(m.At) || len(m.State) == 0 {
 		n.install(&snapshot)

@@ -107,6 +107,7 @@ var bugs = []bug{
 	always("snapshot-keeps-state"),
 	swap("links-lead-to-certificate", "$a == $b", "p != nil && p.parent.Index == $b.Index"),
 	drop("ask-another"),
+	never("drip-counts-once"),
 	never("earlier-copy-stays-known"),
 	never("batches-between-closings"),
 	drop("rejoin-waits-its-turn"),
@@ -152,6 +153,7 @@ var bugs = []bug{
 
 // scripts name the test that catches a bug, where random schedules seldom or never do.
 var scripts = map[string]string{
+	"drip-counts-once":           "TestAKeeperThatDripsBytesHoldsUpOnlyOneRefill",
 	"base-replaces-lock":         "TestABaseReplacesAHigherLock",
 	"leaves-name-view":           "TestLeavesForAnEarlierViewBeginNoLaterOne",
 	"only-timeouts-double":       "TestQuickFailuresBuyALiarNoTime",

@@ -311,3 +311,23 @@ func TestLeavesForAnEarlierViewBeginNoLaterOne(t *testing.T) {
 	c.run(200)
 	c.want(!c.at(3).State().Begun, "keeper 3 has begun the liar's view")
 }
+
+// The others' snapshots are lost for a while, so keeper 4 asks the liar too.
+func TestAKeeperThatDripsBytesHoldsUpOnlyOneRefill(t *testing.T) {
+	c := lying(t, 4)
+	c.elect(2)
+	c.lie(drips)
+	c.liar.habits[withholdsData] = setOf(4)
+	c.repeat(tickMs, c.liar.scheme)
+	for _, limitMs := range []int64{minute, 20 * second} {
+		c.partition([]uint64{4})
+		c.run(5 * second)
+		last := c.commit(2)
+		c.compact(0)
+		c.lose(is[*engine.Snapshot])
+		c.partition()
+		c.run(6 * second)
+		c.lose(nil)
+		c.want(c.await(limitMs, func() bool { return c.has(4, last.item) }), "keeper 4 is not refilled after %d ms", limitMs)
+	}
+}
