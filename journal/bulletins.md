@@ -40,6 +40,24 @@ Readings first named the keeper's last entry. A sound relay is always some entri
 
 A poll that the relay answers by itself would have needed no new kind of frame. But between two polls a host is deaf for a round trip, and a challenge can follow a settlement by less than that. Version 6 overlaps its polls for this reason.
 
+## What acknowledgements gain
+
+The crowd is [that of closing notes](closing-notes.md#what-they-gain-by-themselves-no-pay): 24,000 hosts, three runs each, in turns. The change is `b5159bbb`. It also has hosts prepare their memory 12 s before an epoch, where it was 5 s, and the two were not measured apart.
+
+| | notes only | with acknowledgements |
+| --- | --- | --- |
+| pay lost, % | 3.33, 2.31, 3.42 | 1.32, 1.22, 1.50 |
+| of that, by lost raises | 2.09, 1.47, 2.63 | 0.67, 0.58, 0.77 |
+| by a late challenge | 1.01, 0.59, 0.51 | 0.58, 0.58, 0.66 |
+| the worst host, % | 15.9, 10.9, 10.4 | 8.4, 3.7, 4.4 |
+| the safe post's median answer, ms | 1,367, 737, 1,096 | 76, 71, 75 |
+| hosts of which no note was sealed | 5,788, 3,208, 9,531 | 539, 0, 0 |
+| `seal_at` to final, p99, s | 11.8, 7.3, 8.0 | 6.4, 6.0, 6.9 |
+
+The goal of 0.1% is far off, and one earlier run without either notes or acknowledgements lost only 0.96%. Just 30 to 40% of the last notes are sealed. They leave about 140 ms before `seal_at`, and a relay's answer takes a median of 185 to 210 ms.
+
 ## Not done
+
+While a change of keepers waits for its newcomer, clients follow the ordered roster, and the record runs on the old one. So no post is acknowledged while a keeper waits to leave, and hosts ask a second keeper. With one more keeper down, `ReadClocks` may find no majority, and a stream then yields nothing. That must be mended before hosts depend on streams.
 
 `assay host` still polls for its news. It needs its own standing with each, which no bulletin has, and its polls are also how it finds a dead server before a post does.

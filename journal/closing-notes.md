@@ -44,6 +44,12 @@ The last note has the closing post's least margin: 100 ms and 1.5 times the quic
 
 Our first schedule sent notes whenever their margin was below the safe post's. After two early posts of 8 s each, both notes then went 12 s early and took the safe post's place, and the host claimed 0.798 of its work (`TestSlowEarlyPostsCostAHostNothing`). Notes now need the room that a closing post did.
 
+## When the seal moves
+
+A note is paced by the `seal_at` that it is logged for. Keepers first logged all notes for the current one. But if a leader fails in the last second, the seal moves by some 220 ms, and hosts hear of that too late. Each then lost 0.37% of the epoch, and 4 of 24 bad days failed. Now a keeper first logs, for the usual seal, the notes of hosts that sent none after it. A note that came between two moves is still paced by the last.
+
+Relays drop a keeper as soon as its replacement is ordered, but its word counts until the newcomer joins. So the other keepers pass it the notes that they get from relays.
+
 ## What they gain by themselves: no pay
 
 `bench/crowd/crowd.py` with its defaults: 24,000 hosts work for a minute, with 8 cores for keepers, 4 for relays and 20 for hosts. These are three runs each, in turns, on 32 cores of an AMD EPYC that ran nothing else.
@@ -57,7 +63,7 @@ Our first schedule sent notes whenever their margin was below the safe post's. A
 | `seal_at` to final, p99, s | 8.3, 7.2, 6.8 | 7.4, 6.6, 7.6 |
 | relays' CPU a host, ms | 7.4, 5.8, 5.8 | 6.2, 6.1, 6.3 |
 
-The median is worse, though within the earlier range. In this crowd the queue is at the relays, which have 167 µs a host in each second, and a note stands in it behind polls and second opinions. Notes remove the keepers' queue and a faulty keeper as causes, and not that one.
+The median is worse, though within the earlier range. In this crowd the queue is at the relays, which have 167 µs a host in each second, and a note stands in it behind polls and second opinions. Notes remove the keepers' queue and a faulty keeper as causes, and not that one. [Acknowledgements](bulletins.md#what-acknowledgements-gain) shorten it.
 
 ## What it costs
 

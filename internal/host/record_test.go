@@ -121,7 +121,7 @@ func (r *record) tick() {
 func (r *record) logNotes() {
 	if len(r.notes) > 0 && r.clock.now() >= r.net.View().Summary().GetSealAt() {
 		slices.SortFunc(r.notes, func(a, b *pb.Claim) int { return cmp.Compare(b.GetScore(), a.GetScore()) })
-		current := slices.DeleteFunc(r.notes, func(c *pb.Claim) bool { return !r.net.View().WantsNote(1, c) })
+		current := slices.DeleteFunc(r.notes, func(c *pb.Claim) bool { return !r.net.View().WantsNote(1, r.net.View().Summary().GetSealAt(), c) })
 		if len(current) > 0 {
 			r.net.LogNotes(current...)
 		}

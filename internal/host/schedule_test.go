@@ -151,3 +151,20 @@ func TestAFewHostsTakeNoSlowCommitForAQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestNotesKeepTheLeastMarginHoweverLongTheKeepersQueue(t *testing.T) {
+	const quickest = 100 * time.Millisecond
+	for _, queue := range []time.Duration{0, time.Second, 20 * time.Second} {
+		e := &pb.Epoch{Params: protocol.DefaultParams(), Counts: &pb.Counts{Claims: 100_000}}
+		e.SealAt = e.GetParams().GetWorkMs()
+		times := leastTimes{crowded: quickest + queue, quickest: quickest}
+		plan := postPlan{epoch: e, postTimes: postTimes{toKeeper: times, toAnswer: times, earlyPosts: 2}, notes: true}
+		safeMs, _ := plan.margins()
+		first, _ := plan.next(e.GetSealAt() - safeMs)
+		last, _ := plan.next(first)
+		after, _ := plan.next(last)
+		if !plan.closes(first) || first >= last || e.GetSealAt()-last != ClosingMargin(quickest).Milliseconds() || after <= e.GetSealAt() {
+			t.Errorf("with a queue of %v, the safe post is followed by raises at %d, %d and %d", queue, first, last, after)
+		}
+	}
+}

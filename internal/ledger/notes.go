@@ -29,14 +29,14 @@ type note struct {
 // TakesNotes reports whether the rules in force know the Notes command.
 func (v *View) TakesNotes() bool { return v.hasRules7() }
 
-// WantsNote reports whether the record would gain if a keeper logged a note for the current seal_at. It checks no signature.
-func (v *View) WantsNote(keeper uint64, claim *pb.Claim) bool {
+// WantsNote reports whether the record would gain if a keeper logged a note for a seal_at. It checks no signature.
+func (v *View) WantsNote(keeper uint64, sealAt int64, claim *pb.Claim) bool {
 	if v.upgrading || checkCommitment(claim.GetHost(), claim.GetScore(), claim.GetRoot()) != nil {
 		return false
 	}
 	v.bank.transferring.RLock()
 	defer v.bank.transferring.RUnlock()
-	return v.planNote(keeper, v.summary.GetSealAt(), claim) != nil
+	return v.planNote(keeper, sealAt, claim) != nil
 }
 
 func checkNotesShape(notes *pb.Notes) error {

@@ -50,6 +50,10 @@ func TestANoteThatOneServerGetsReachesEveryKeeperAndIsSealed(t *testing.T) {
 					return strings.Contains(metrics, "\nassay_keeper_hosts_with_notes 1\n")
 				})
 			}
+			// A post that is not marked as closing becomes no note.
+			if _, err := viaRelay.PostClaim(t.Context(), &pb.PostClaimRequest{Claim: raise()}); pb.ReasonOf(err) != pb.Reason_REASON_LIMIT {
+				t.Fatalf("a post past the limit got %v", err)
+			}
 			n.RunTo(1, pb.Phase_PHASE_VALIDATION)
 			sealed := get(n.Client.GetHost(t.Context(), &pb.GetHostRequest{Epoch: 1, Host: h.Name})).GetHost().GetClaim()
 			if sealed.GetScore() != note.GetScore() {

@@ -17,6 +17,12 @@ import (
 // hostsARound is how many hosts' notes a keeper has on their way to the log at once. That is about a megabyte.
 const hostsARound = 8 * protocol.MaxNotes
 
+// round is some hosts, and the seal_at for which their notes are logged.
+type round struct {
+	hosts  []protocol.Key
+	sealAt int64
+}
+
 // noting is how far a keeper has come with the notes for one seal_at.
 type noting struct {
 	holder notes.Holder
@@ -24,9 +30,9 @@ type noting struct {
 	mu sync.Mutex
 	// due is the epoch as it stood when Step asked for its notes, or nil.
 	due *pb.Epoch
-	// listed is set once rounds has been made for due. Each round is some hosts, and the first is under way while flying is above 0.
+	// listed is set once rounds has been made for due. The first is under way while flying is above 0.
 	listed bool
-	rounds [][]protocol.Key
+	rounds []round
 	flying int
 	// givenUp is set if a command of that round may not be in the log.
 	givenUp bool
@@ -72,11 +78,11 @@ func isSameSeal(a, b *pb.Epoch) bool {
 func (c *Core) LogNotes() {
 	for {
 		view := c.View()
-		due, hosts, ready := c.noting.nextRound(view, c.config.ID)
+		due, next, ready := c.noting.nextRound(view, c.config.ID)
 		if !ready {
 			return
 		}
-		commands := c.notesCommands(view, c.noting.holder.Best(view, hosts))
+		commands := c.notesCommands(view, next.sealAt, c.noting.holder.Best(view, next.sealAt, next.hosts))
 		if !c.noting.begin(due, len(commands)) {
 			return
 		}
@@ -89,17 +95,17 @@ func (c *Core) LogNotes() {
 	}
 }
 
-// nextRound returns the hosts whose notes are next, unless none are due or some are under way.
-func (n *noting) nextRound(view *ledger.View, keeper uint64) (due *pb.Epoch, hosts []protocol.Key, ready bool) {
+// nextRound returns the next round, unless none is due or one is under way.
+func (n *noting) nextRound(view *ledger.View, keeper uint64) (due *pb.Epoch, next round, ready bool) {
 	n.mu.Lock()
 	due, listed := n.due, n.listed
 	n.mu.Unlock()
 	if view.Phase() != pb.Phase_PHASE_WORK || !isSameSeal(due, view.Summary()) {
-		return nil, nil, false
+		return nil, round{}, false
 	}
-	var rounds [][]protocol.Key
+	var rounds []round
 	if !listed {
-		rounds = planRounds(n.holder.Hosts(), view.Roster(), keeper) // this takes too long for the lock, which Step needs
+		rounds = planRounds(n.holder.Hosts(), view, keeper) // this takes too long for the lock, which Step needs
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -107,19 +113,29 @@ func (n *noting) nextRound(view *ledger.View, keeper uint64) (due *pb.Epoch, hos
 		n.rounds, n.listed = rounds, true
 	}
 	if n.due != due || n.flying > 0 || len(n.rounds) == 0 {
-		return nil, nil, false
+		return nil, round{}, false
 	}
 	return due, n.rounds[0], true
 }
 
 // planRounds passes over the hosts once for each note that a keeper may log, so a lower one is logged only if the higher has not counted.
 // Each keeper starts at its own part of the list, and leaves out what two others have logged. Of six, each then logs about a third.
-func planRounds(hosts []protocol.Key, roster *pb.Roster, keeper uint64) [][]protocol.Key {
-	keepers := roster.GetKeepers()
+func planRounds(hosts []protocol.Key, view *ledger.View, keeper uint64) (rounds []round) {
+	e, keepers := view.Summary(), view.Roster().GetKeepers()
 	place := max(slices.IndexFunc(keepers, func(k *pb.Keeper) bool { return k.GetId() == keeper }), 0)
 	first := len(hosts) * place / len(keepers)
-	pass := slices.Collect(slices.Chunk(slices.Concat(hosts[first:], hosts[:first]), hostsARound))
-	return slices.Repeat(pass, protocol.NotesAKeeper)
+	hosts = slices.Concat(hosts[first:], hosts[:first])
+	passes := slices.Repeat([]int64{e.GetSealAt()}, protocol.NotesAKeeper)
+	// A note is paced by the seal_at that it is logged for, and hosts may hear too late that an outage has moved that.
+	if usual := e.GetWorkAt() + e.GetParams().GetWorkMs(); usual < e.GetSealAt() && view.TakesNotes() {
+		passes = slices.Insert(passes, 0, usual)
+	}
+	for _, sealAt := range passes {
+		for part := range slices.Chunk(hosts, hostsARound) {
+			rounds = append(rounds, round{part, sealAt})
+		}
+	}
+	return rounds
 }
 
 // begin notes that a round's commands are queued, and reports whether they are still due.
@@ -153,7 +169,7 @@ func (n *noting) endRoundIfLanded() {
 }
 
 // notesCommands returns the commands that log some notes. Under earlier rules those are plain claims, which count if the log is quick.
-func (c *Core) notesCommands(view *ledger.View, claims []*pb.Claim) (commands []*pb.Command) {
+func (c *Core) notesCommands(view *ledger.View, sealAt int64, claims []*pb.Claim) (commands []*pb.Command) {
 	if !view.TakesNotes() {
 		for _, claim := range claims {
 			commands = append(commands, &pb.Command{Kind: &pb.Command_Claim{Claim: claim}})
@@ -161,7 +177,9 @@ func (c *Core) notesCommands(view *ledger.View, claims []*pb.Claim) (commands []
 		return commands
 	}
 	for part := range slices.Chunk(claims, protocol.MaxNotes) {
-		commands = append(commands, &pb.Command{Kind: &pb.Command_Notes{Notes: protocol.NewNotes(c.config.ID, view.Summary(), part)}})
+		logged := protocol.NewNotes(c.config.ID, view.Summary(), part)
+		logged.SealAt = sealAt
+		commands = append(commands, &pb.Command{Kind: &pb.Command_Notes{Notes: logged}})
 	}
 	return commands
 }

@@ -248,3 +248,24 @@ func TestKeepersShareTheLoggingOfACrowdsNotes(t *testing.T) {
 		t.Errorf("%d hosts have %d notes in the log", hosts, s.loggedNotes)
 	}
 }
+
+func TestANoteIsPacedByTheUsualSealOnlyIfItCameByThen(t *testing.T) {
+	const early, late, score = 0, 1, 30_000
+	s := newSealing(t, 3, 2, protocol.Version7)
+	usual := s.epoch.GetSealAt()
+	s.hold([]*pb.Claim{s.claim(early, score)})
+	s.now += 400 // no keeper serves
+	s.runTo(usual - 500)
+	for _, k := range s.keepers {
+		k.ReportService()
+	}
+	s.runTo(usual + 1)
+	s.hold([]*pb.Claim{s.claim(late, score)})
+	s.runTo(usual + 60_000)
+	view := s.keepers[0].View()
+	first, second := view.Standing(s.net.Hosts[early].Public()), view.Standing(s.net.Hosts[late].Public())
+	// A stake follows the pace.
+	if first.GetScore() != score || second.GetScore() != score || first.GetAccount().GetStaked() <= second.GetAccount().GetStaked() {
+		t.Errorf("the seal moved by %d ms, and the hosts have {%v} and {%v}", view.Summary().GetSealAt()-usual, first, second)
+	}
+}

@@ -42,16 +42,19 @@ type held struct {
 	// validCount is how many have proved valid since seal_at became countedFor.
 	validCount int
 	countedFor int64
+	// lastAt is the record time by which all of them had arrived.
+	lastAt int64
 }
 
 // Add takes notes that arrived at a record time, and returns how many signatures it has checked. It drops
 // those that are late, or raise no claim. The messages must not be changed afterwards.
 func (h *Holder) Add(view *ledger.View, now int64, claims []*pb.Claim) (checked int) {
-	if view.Phase() != pb.Phase_PHASE_WORK || now > view.Summary().GetSealAt() { // guard: note-in-time
+	sealAt := view.Summary().GetSealAt()
+	if view.Phase() != pb.Phase_PHASE_WORK || now > sealAt { // guard: note-in-time
 		return 0
 	}
-	wanted := slices.DeleteFunc(slices.Clone(claims), func(c *pb.Claim) bool { return !view.WantsNote(h.Keeper, c) })
-	contested := h.place(view.Summary(), wanted)
+	wanted := slices.DeleteFunc(slices.Clone(claims), func(c *pb.Claim) bool { return !view.WantsNote(h.Keeper, sealAt, c) })
+	contested := h.place(view.Summary(), now, wanted)
 	if len(contested) == 0 {
 		return 0
 	}
@@ -63,7 +66,7 @@ func (h *Holder) Add(view *ledger.View, now int64, claims []*pb.Claim) (checked 
 }
 
 // place holds the notes that find room. It returns the rest, with the unchecked ones that were in their way.
-func (h *Holder) place(e *pb.Epoch, claims []*pb.Claim) (contested []*pb.Claim) {
+func (h *Holder) place(e *pb.Epoch, now int64, claims []*pb.Claim) (contested []*pb.Claim) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.isFor(e) && e.GetRevision() > h.revision {
@@ -77,7 +80,7 @@ func (h *Holder) place(e *pb.Epoch, claims []*pb.Claim) (contested []*pb.Claim) 
 		if h.hosts[key] == nil {
 			h.hosts[key] = new(held)
 		}
-		contested = append(contested, h.hosts[key].place(claim, e.GetSealAt())...)
+		contested = append(contested, h.hosts[key].place(claim, now, e.GetSealAt())...)
 	}
 	if len(contested) > 0 {
 		h.arriving++
@@ -89,18 +92,20 @@ func (h *Holder) isFor(e *pb.Epoch) bool {
 	return h.hosts != nil && bytes.Equal(h.challenge, e.GetChallenge())
 }
 
-func (own *held) place(claim *pb.Claim, sealAt int64) (contested []*pb.Claim) {
+func (own *held) place(claim *pb.Claim, now, sealAt int64) (contested []*pb.Claim) {
 	if sealAt > own.countedFor {
 		own.validCount, own.countedFor = 0, sealAt
 	}
 	isCopy := func(other *pb.Claim) bool { return proto.Equal(claim, other) }
 	switch {
 	case own.validCount >= mostValid, slices.ContainsFunc(own.unchecked, isCopy), slices.ContainsFunc(own.valid, isCopy):
+		return nil
 	case len(own.unchecked) < protocol.NotesAKeeper:
 		own.unchecked = append(own.unchecked, claim)
 	default:
 		contested, own.unchecked = slices.Concat(own.unchecked, []*pb.Claim{claim}), nil
 	}
+	own.lastAt = max(own.lastAt, now)
 	return contested
 }
 
@@ -149,15 +154,15 @@ func (h *Holder) Hosts() []protocol.Key {
 	return keys
 }
 
-// Best returns, for each of some hosts that has one, the highest valid note that the record still wants from this keeper.
-func (h *Holder) Best(view *ledger.View, hosts []protocol.Key) (best []*pb.Claim) {
-	isWanted := func(c *pb.Claim) bool { return view.WantsNote(h.Keeper, c) }
+// Best returns, for each of some hosts whose notes all came by a seal_at, the highest valid one that the record still wants from this keeper.
+func (h *Holder) Best(view *ledger.View, sealAt int64, hosts []protocol.Key) (best []*pb.Claim) {
+	isWanted := func(c *pb.Claim) bool { return view.WantsNote(h.Keeper, sealAt, c) }
 	var unchecked []*pb.Claim
-	h.each(view, hosts, func(own *held) {
+	h.each(view, sealAt, hosts, func(own *held) {
 		unchecked, own.unchecked = append(unchecked, own.unchecked...), nil
 	})
 	h.check(view, slices.DeleteFunc(unchecked, func(c *pb.Claim) bool { return !isWanted(c) }))
-	h.each(view, hosts, func(own *held) {
+	h.each(view, sealAt, hosts, func(own *held) {
 		if at := slices.IndexFunc(own.valid, isWanted); at >= 0 {
 			best = append(best, own.valid[at])
 		}
@@ -165,11 +170,11 @@ func (h *Holder) Best(view *ledger.View, hosts []protocol.Key) (best []*pb.Claim
 	return best
 }
 
-func (h *Holder) each(view *ledger.View, hosts []protocol.Key, visit func(*held)) {
+func (h *Holder) each(view *ledger.View, sealAt int64, hosts []protocol.Key, visit func(*held)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, key := range hosts {
-		if own := h.hosts[key]; own != nil && h.isFor(view.Summary()) {
+		if own := h.hosts[key]; own != nil && own.lastAt <= sealAt && h.isFor(view.Summary()) {
 			visit(own)
 		}
 	}

@@ -177,7 +177,9 @@ func (e *entry) leaves() []merkle.Hash {
 // for a refusal, for a repeat of a post that this keeper has not lately logged, and if no other keeper signs in time.
 func (s *Signer) Prove(ctx context.Context, posts []*pb.Command, results []ledger.Result) []*pb.Acknowledgement {
 	acknowledgements, view := make([]*pb.Acknowledgement, len(posts)), s.View()
-	if view.Rules() < protocol.Version7 {
+	// Clients no longer take the signature of a keeper that is being replaced, so with one more down each post would wait in vain.
+	leavers := protocol.KeepersNotIn(view.Roster().GetKeepers(), view.OrderedRoster().GetKeepers())
+	if view.Rules() < protocol.Version7 || len(leavers) > 0 {
 		return acknowledgements
 	}
 	ctx, cancel := context.WithTimeout(ctx, proofWait)

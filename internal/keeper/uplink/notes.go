@@ -42,6 +42,11 @@ func (s *Service) PassNotes(ctx context.Context, r *pb.PassNotesRequest) (*pb.Pa
 	}
 	checked, err := s.hold(r.GetClaims())
 	serve.Charge(ctx, time.Duration(checked)*serve.SignatureWork)
+	if err == nil {
+		// Relays have dropped a keeper that is being replaced, but its word counts until the newcomer joins.
+		last := s.Latest.State()
+		s.passOn(r.GetClaims(), protocol.KeepersNotIn(last.Roster.GetKeepers(), last.Ordered().GetKeepers()))
+	}
 	return new(pb.PassNotesResponse), err
 }
 
@@ -87,22 +92,32 @@ func (s *Service) takeBatch(ctx context.Context, body *bufio.Reader) error {
 
 // SpreadNotes holds notes that hosts have sent here, and passes them to every other keeper, as a relay would.
 func (s *Service) SpreadNotes(claims []*pb.Claim) {
-	now, last := s.Now(), s.Latest.State()
-	untilSeal := time.Duration(last.Epoch.GetSealAt()-now) * time.Millisecond
-	if last.Epoch.GetPhase() != pb.Phase_PHASE_WORK || untilSeal < 0 || untilSeal > notesWindow {
-		return
+	now := s.Now()
+	if s.passOn(claims, s.Latest.State().Roster.GetKeepers()) {
+		s.HoldNotes(now, claims)
+	}
+}
+
+// passOn sends notes to the others among some keepers, and reports whether the seal is near enough for that.
+func (s *Service) passOn(claims []*pb.Claim, keepers []*pb.Keeper) (near bool) {
+	e := s.Latest.State().Epoch
+	untilSeal := time.Duration(e.GetSealAt()-s.Now()) * time.Millisecond
+	if e.GetPhase() != pb.Phase_PHASE_WORK || untilSeal < 0 || untilSeal > notesWindow {
+		return false
+	}
+	others := protocol.KeepersNotIn(keepers, []*pb.Keeper{{Id: s.ID}})
+	if len(others) == 0 {
+		return true
 	}
 	var batch bytes.Buffer
-	if _, err := protodelim.MarshalTo(&batch, &pb.PassNotesRequest{Claims: claims}); err != nil {
-		return // it was decoded, so it can be encoded
-	}
-	for _, upload := range s.uploadsFor(last.Epoch.GetSealAt(), untilSeal, last.Roster) {
+	_, _ = protodelim.MarshalTo(&batch, &pb.PassNotesRequest{Claims: claims}) // it was decoded, so it can be encoded
+	for _, k := range others {
 		select {
-		case upload.batches <- batch.Bytes():
+		case s.uploadTo(k.GetId(), e.GetSealAt(), untilSeal).batches <- batch.Bytes():
 		default:
 		}
 	}
-	s.HoldNotes(now, claims)
+	return true
 }
 
 // noteUploads are the requests that carry notes to the other keepers until one seal_at.
@@ -111,7 +126,7 @@ type noteUploads struct {
 	sealAt int64
 	// endsAt is by this machine's clock, which may run ahead of record time.
 	endsAt time.Time
-	all    []*noteUpload
+	to     map[uint64]*noteUpload
 }
 
 // noteUpload is the body of one such request.
@@ -121,23 +136,23 @@ type noteUpload struct {
 	unread  []byte
 }
 
-func (s *Service) uploadsFor(sealAt int64, untilSeal time.Duration, roster *pb.Roster) []*noteUpload {
+func (s *Service) uploadTo(keeper uint64, sealAt int64, untilSeal time.Duration) *noteUpload {
 	s.uploads.mu.Lock()
 	defer s.uploads.mu.Unlock()
-	if s.uploads.sealAt == sealAt && time.Now().Before(s.uploads.endsAt) {
-		return s.uploads.all
+	if s.uploads.sealAt != sealAt || !time.Now().Before(s.uploads.endsAt) {
+		s.uploads.sealAt, s.uploads.endsAt, s.uploads.to = sealAt, time.Now().Add(untilSeal), map[uint64]*noteUpload{}
 	}
-	s.uploads.sealAt, s.uploads.endsAt, s.uploads.all = sealAt, time.Now().Add(untilSeal), nil
-	for _, k := range protocol.KeepersNotIn(roster.GetKeepers(), []*pb.Keeper{{Id: s.ID}}) {
-		upload := &noteUpload{batches: make(chan []byte, waitingBatches), sealed: time.After(untilSeal)}
-		s.uploads.all = append(s.uploads.all, upload)
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), untilSeal+time.Second)
-			defer cancel()
-			_ = peer.Upload(ctx, s.Peers, k.GetId(), NotesPath, upload, new(pb.PassNotesResponse)) // any two keepers are enough
-		}()
+	if upload := s.uploads.to[keeper]; upload != nil {
+		return upload
 	}
-	return s.uploads.all
+	upload := &noteUpload{batches: make(chan []byte, waitingBatches), sealed: time.After(untilSeal)}
+	s.uploads.to[keeper] = upload
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), untilSeal+time.Second)
+		defer cancel()
+		_ = peer.Upload(ctx, s.Peers, keeper, NotesPath, upload, new(pb.PassNotesResponse)) // any two keepers are enough
+	}()
+	return upload
 }
 
 func (u *noteUpload) Read(p []byte) (int, error) {

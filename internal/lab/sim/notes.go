@@ -44,7 +44,7 @@ func (w *world) sendNote(claim *pb.Claim) {
 	for _, p := range w.running() {
 		p.later(w.net.delay*time.Duration(p.id)/4, func() {
 			view, now := p.core.View(), p.node.Now()
-			if !view.WantsNote(p.id, claim) {
+			if !view.WantsNote(p.id, view.Summary().GetSealAt(), claim) {
 				return
 			}
 			p.core.HoldNotes(now, []*pb.Claim{claim})
