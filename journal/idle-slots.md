@@ -65,3 +65,5 @@ The first row surprised us. Each new key's weight lags its work, so heavy turnov
 - A surge of hired machines raises the peak, and keepers then run more samples until it is reset. That costs time, and no right answer.
 - The cartel's weight still grows, which matters to whoever uses the weights for something else.
 - Leases still lift the share of those who stay.
+
+**What a second reader found.** A model that read the keepers' planner saw that it judged a second committee by turnout alone. With 60 idle slots it called all 100 claims of a test, though no such committee could cover a sample. It now counts only the slots that cover (`TestNoSecondCommitteeIsCalledThatHasTooManyIdleSlotsToCover`).

@@ -169,7 +169,8 @@ func (e *epoch) samplesLeft() (own, ofCommittees int) {
 // but may lag. Either will do.
 func (e *epoch) spareVotes(counts *pb.Counts) float64 {
 	turnout := max(float64(counts.GetSlotsVoted())/float64(max(counts.GetSlots(), 1)), float64(e.votes)/float64(e.voted*committee.Slots))
-	return (turnout - float64(vote.SecondNeed)/secondCheckers) * committee.Slots
+	covering := secondCheckers * float64(committee.Slots-e.idleSlots) / committee.Slots
+	return (turnout - vote.SecondNeed/covering) * committee.Slots
 }
 
 // usualInvalid returns the median number of invalid votes on the claims that could be called. Such votes cover no more than silence

@@ -95,3 +95,33 @@ func TestAFloodOfFakesBaitsNoSecondCommittee(t *testing.T) {
 		t.Errorf("%d fakes were called, among %d claims", len(calledFakes), called)
 	}
 }
+
+func TestNoSecondCommitteeIsCalledThatHasTooManyIdleSlotsToCover(t *testing.T) {
+	testmode.Full(t)
+	ledgertest.Since(t, protocol.Version7)
+	const hosts, epochsAway = 100, 12
+	n := ledgertest.New(t, ledgertest.Config{Keepers: 3, Weights: append(equalWeights(hosts), hosts*score)})
+	present := n.Hosts[:hosts]
+	claim := func() {
+		for _, h := range present {
+			h.Claim(score, score)
+		}
+	}
+	for range epochsAway {
+		claim()
+		n.Seal()
+		for _, h := range present {
+			h.Open()
+		}
+		n.Settle()
+	}
+	claim()
+	w := worldAfterSeal(t, n)
+	w.sampleTime = 60 * ms
+	w.asOnAModule()
+	w.open(present)
+	w.vote(present, protocol.FirstRound, time.Second, time.Second)
+	if idle := w.Open().Summary().GetIdleSlots(); w.callsUntil(8*time.Second) > 0 || idle < 50 {
+		t.Errorf("with %d idle slots, the counts are {%v}", idle, w.counts())
+	}
+}

@@ -37,6 +37,8 @@ type epoch struct {
 	part    protocol.Part
 	checker *vote.Checker
 	bonded  vote.Samples
+	// idleSlots is how many of a committee's 128 cover nothing.
+	idleSlots uint32
 	// window is the length of the validation window.
 	window time.Duration
 	// workers is how many jobs run at once.
@@ -141,7 +143,7 @@ func newClassPlanner(config Config, view *ledger.View, part protocol.Part, claim
 	e := &epoch{
 		part: part, checker: vote.CheckerOf(work, config.Network, summary).With(config.Runner), bonded: vote.Bonded(summary),
 		window: millis(params.GetValidationMs()), workers: 1, crewShare: shareOfCrew(view.Summary(), part),
-		seedSeen: seedTime(view, now), lastAsked: now, claims: claims, nextAhead: part.FirstClaim,
+		seedSeen: seedTime(view, now), lastAsked: now, claims: claims, nextAhead: part.FirstClaim, idleSlots: summary.GetIdleSlots(),
 	}
 	e.unitMemory = load.UnitMemory(params)
 	if config.Workers != nil {
