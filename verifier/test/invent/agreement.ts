@@ -10,6 +10,7 @@ import { EPOCHS } from "./scene.js";
 import { assay, scratch, verifier, writeExport } from "../project.js";
 
 const NETWORKS = Math.max(30, Number(process.env.NETWORKS ?? 0));
+const MOST_NETWORKS = 90;
 const folder = scratch();
 
 /** Has both verifiers judge an invented network, and returns the situations that it reached. */
@@ -41,6 +42,9 @@ export function testInventedNetworks(rules: number): void {
     });
   }
   test(`the epochs that both agree on reach everything that rules ${rules} changed`, () => {
+    // A rare situation may take more networks, on which both must agree too.
+    for (let seed = NETWORKS + 1; seed <= MOST_NETWORKS && missed.size > 0; seed++)
+      for (const situation of agree(planOf(seed, rules), join(folder, `${rules}-${seed}`))) missed.delete(situation);
     assert.deepEqual([...missed], []);
   });
 }
