@@ -32,6 +32,19 @@ Five of the six were regressions of that day's fixes. Three runs with kills, pau
 
 The tester saw eleven of these pass afterwards. Five runs with kills, pauses, an absent backup and a refounding lost nothing and leaked no address. They cut no link, and had no lying keeper.
 
+## Notes, bulletins, sites and changes of keepers, at f94b6327
+
+Both finds need a change of keepers that waits for its newcomer, while one keeper of three is down. Relays and bulletins followed the ordered roster, and the ledger the one in force.
+
+| find | outcome |
+| --- | --- |
+| No closing note counted through relays, which cost 18 to 24% of a phase of 16 s. | [fixed](closing-notes.md) |
+| Posts waited for a second signature that never came, so hosts closed 850 ms early. | [fixed](bulletins.md) |
+| Version 6's `relays add` drops the stated sites. | not fixed: a step of the upgrade |
+| By reading: `spareVotes` does not count idle slots, so keepers may call second committees in vain. | not tried |
+
+Kills and pauses at the seal, lost sites, the roll from version 6, 30 random changes of keepers, and 15 keepers with 6 down all held. It cut no link, had no lying keeper, and never saw a second committee.
+
 ## Tests that changed
 
 Those testers also read the changes to existing tests. They found these looser, and they still are:

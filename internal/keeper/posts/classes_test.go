@@ -22,7 +22,7 @@ func TestEveryKindOfOrderWaitsForTheBackupOrEndsWithItsNetwork(t *testing.T) {
 	}
 	// These do nothing by themselves.
 	qualifiers := strings.Fields(`id epoch signature replaces_params at_once signer skip_short seen_index earnings
-		leave_out list_hash deposit sets_params names_machines prepared already_paid class`)
+		leave_out list_hash deposit sets_params names_machines prepared dealing already_paid class`)
 	fields := new(pb.Order).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
 		name := string(fields.Get(i).Name())
