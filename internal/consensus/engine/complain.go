@@ -212,7 +212,13 @@ func (n *Node) judgeLeader() {
 
 func (n *Node) cannotLead() bool {
 	deaf := n.ticks > liveTicks && !n.hearsQuorum() && len(n.roster()) > 1
-	return !n.isVoter() || n.state.Begun && n.view.ledFrom == 0 || deaf || n.pace.Lag() != "" && n.count(n.roster(), n.saysItCouldLead) > 0
+	return !n.isVoter() || n.state.Begun && n.view.ledFrom == 0 || deaf || n.pace.Lag() != "" && n.hasBetter()
+}
+
+// hasBetter reports whether a leader that lags should make way. A liar can make all the others seem to lag, so after a failed view one keeper's word is not enough.
+func (n *Node) hasBetter() bool {
+	heirs := n.count(n.roster(), n.saysItCouldLead)
+	return heirs > 1 || heirs == 1 && n.patience.doublings == 0 // guard: liar-is-no-sole-heir
 }
 
 // saysItCouldLead goes by another keeper's word, since a keeper that lags may have no sound link to any.

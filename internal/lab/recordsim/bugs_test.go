@@ -137,6 +137,7 @@ var bugs = []bug{
 	always("complain-with-quorum"),
 	never("pause-is-bounded"),
 	drop("timeouts-double"),
+	swap("liar-is-no-sole-heir", "$a", "heirs > 0"),
 	never("only-timeouts-double"),
 	always("closing-buys-no-time"),
 	swap("closing-restores-no-leader", "$a != $b", "false"),
@@ -153,6 +154,7 @@ var bugs = []bug{
 
 // scripts name the test that catches a bug, where random schedules seldom or never do.
 var scripts = map[string]string{
+	"liar-is-no-sole-heir":       "TestALiarThatClaimsToBeAheadDoesNotKeepTheLead",
 	"drip-counts-once":           "TestAKeeperThatDripsBytesHoldsUpOnlyOneRefill",
 	"base-replaces-lock":         "TestABaseReplacesAHigherLock",
 	"leaves-name-view":           "TestLeavesForAnEarlierViewBeginNoLaterOne",

@@ -331,3 +331,14 @@ func TestAKeeperThatDripsBytesHoldsUpOnlyOneRefill(t *testing.T) {
 		c.want(c.await(limitMs, func() bool { return c.has(4, last.item) }), "keeper 4 is not refilled after %d ms", limitMs)
 	}
 }
+
+// It commits nothing for so long that all the others take themselves to be stuck.
+func TestALiarThatClaimsToBeAheadDoesNotKeepTheLead(t *testing.T) {
+	c := lying(t, 6)
+	c.lie(withholdsOffers)
+	c.setDelay(100)
+	c.changeBeats(1, func(_ uint64, b *engine.Beat) { b.Pace.Applied += 1000 })
+	c.run(11 * second)
+	tookMs := c.insist(minute, small, 2, 3)
+	c.want(tookMs <= 6*second, "it has held proposals for %d ms", tookMs)
+}
