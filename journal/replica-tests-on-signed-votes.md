@@ -2,7 +2,7 @@
 
 The engine of signed votes must bear all that the Raft replica bore. The replica's 230 tests reach into Raft's messages and its node's fields, so none could run as it was.
 A model that had not written the engine rewrote them on the world of `internal/lab/recordsim`, from outside: a script may lose, delay or change messages, and read a keeper's status.
-Loads, faults and limits were kept, except where the last section says otherwise. No second reader has checked this page yet.
+We meant to keep loads, faults and limits, except where the last section says otherwise. But a second reader compared 52 ports, and [found further ones looser](testers-of-version-7.md#tests-that-changed). Those must be made as strict before the Raft tests go.
 
 The first run failed 23 of about 85, three of them by errors of the port. [The simulation's page](simulating-the-record.md) has the causes.
 

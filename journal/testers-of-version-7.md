@@ -41,16 +41,50 @@ Both finds need a change of keepers that waits for its newcomer, while one keepe
 | No closing note counted through relays, which cost 18 to 24% of a phase of 16 s. | [fixed](closing-notes.md) |
 | Posts waited for a second signature that never came, so hosts closed 850 ms early. | [fixed](bulletins.md) |
 | Version 6's `relays add` drops the stated sites. | not fixed: a step of the upgrade |
-| By reading: `spareVotes` does not count idle slots, so keepers may call second committees in vain. | not tried |
+| By reading: `spareVotes` does not count idle slots, so keepers may call second committees in vain. | [fixed](idle-slots.md) |
 
 Kills and pauses at the seal, lost sites, the roll from version 6, 30 random changes of keepers, and 15 keepers with 6 down all held. It cut no link, had no lying keeper, and never saw a second committee.
 
 ## Tests that changed
 
-Those testers also read the changes to existing tests. They found these looser, and they still are:
+Those testers also read the changes to existing tests, from the diffs. The case `ordinary_sheet_is_refused_as_a_split_number` fails by design, and `TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal` replaces it. The cases that ran the payout script have tests that run the command. The table's last part says which of their verdicts of "looser" still hold.
 
-- The case `ordinary_sheet_is_refused_as_a_split_number` fails, by design: `b,fra1,850` needs a total. `TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal` is stricter on misreads, and looser on refusals.
-- Seven of 13 notes in `TestQuotedCellsOfSeveralLinesAreRead` need a total, and a fleet's mistitled column of `USD 5000` is named as ignored, not refused.
-- No test runs `assay payouts run` for four cases of the old script: two lost mounts, a withdrawal paid by hand, and two with a faulty keeper.
-- The test of the operator's rows counts rows, and measures no memory.
-- Without `-soak`, the test of the soak's planted bugs checks only that they fit the code. It passes where it used to be skipped.
+A model that wrote none of them read these changes, up to 8c931624. It ran nothing. Of the replica's ports it compared 42 of the 84 that kept their name, and ten that were renamed or merged. The Raft tests still run, so a looser port loses nothing until signed votes are the default. Names lack the prefix `Test`.
+
+| test | verdict | why |
+| --- | --- | --- |
+| **Changes that nobody had read** | | |
+| The ledger's tests that begin with `ledgertest.Since` | Stricter. | Under the newest rules none is skipped, and no check changed. CI now also plays the other quick tests under rules 5 and 6. |
+| `OneFaultyFollowerCannotMoveRecordTime`, the planted false clock | As strict. | The same false count, now in beats, and the same hour on the stamp. |
+| Tests that build the log with `keeper.NewReplica`, or follow moved names | As strict. | They still run Raft, with the same limits. |
+| The upgrade tests | Stricter. | They also open version 6's folders. Earlier formats must still end under exactly rules 5. |
+| `ATwinDealSpoilsNoKeepersShare` | As strict. | Only the delivery of the twin is tried again, and it must still succeed. |
+| 39 more tests left to the full run; the flipped bits' 2 quick seeds | As strict. | The full run has them all, and 60 seeds. |
+| `TheOperatorsTransfersWaitForTheNextEpoch...` | Stricter than when last read. | The heap may grow by only half of `--memory`. It still wants 1,000,000 rows taken, where the known issue wanted fewer. |
+| The verifier's invented networks | Looser on reach, stricter on agreement. | A situation may take 90 networks, not 30. Each must still be reached, and both verifiers must agree on the added ones. |
+| The simulation's P7 and `postChange` | As strict. | P7 goes by the release that the process runs. An order is signed anew only if rules 7 must refuse it. |
+| The simulation's hosts, which send notes (by description) | Other schedules. | A seed that once found a bug may no longer play it. |
+| `MemoryIsPreparedOnceBeforeEachBurst...`, the host mock's notes, the list of an order's fields | As strict. | Exact times for a changed design, a new argument, and a new part of a roster's order. |
+| The mended tests of payouts, addresses and receipts; `OneFaultyBuildBreaksNoPromiseAndNoPayout` | As strict, or stricter. | The same faults and judge, on the command. More false reports, and a receipt beside a custom role. |
+| The case `second_backup_takes_a_moved_backups_id` | Looser. | Two tests check the new ID and the withheld debit apart. Neither founds a network from the moved backup. |
+| **Ports to signed votes** | | |
+| 36 of the 42 with the same name | As strict, or stricter. | The same faults and limits. Some add six keepers. |
+| `ASuccessorThatMissedItsOwnPromotion...` | Looser. | Three keepers, of which the successor alone misses it. It was five, and two missed it. |
+| `ADamagedEntryHaltsTheKeeper...` | Looser. | The damage is there at the start. It came while the keeper ran. |
+| `ALeavingLeaderPassesOver...`, `ALeaderWhoseDiskHangs...`, `RunnerRefusesWithoutAQuorum`, `BootstrapRefusesBadMembers` | Slightly looser. | In turn: no entry is pending at the hang, any error passes for the halt, no stopped runner is asked, and Raft's reserved ID is gone. |
+| `AFollowerCausesNoElectionAndHoldsNothingUp` | Looser in depth, with more lies. | 50 rounds, not 200. The second read may take 1,100 ms, not 10. Flipped bits get one seed, not 60, and nothing checks that every sort of message was hit, or who is accused. |
+| `OneKeeperFillsNoDisk` | Looser. | It counts only committed junk, among three. Lost: a leader that commits none of it, a flood of small proposals, and a needed leader's forged backlog. |
+| `AFlawedBlockIsNotCommittedAndItsLeaderGoes` | Looser in length, with more flaws. | One block among six. The old leader stamped ahead for 300 rounds among three and five, and had to stay out. |
+| `ALeaderThatDropsProposalsBySender...` | Stricter on time, looser on sizes. | 1.5 s for large posts too, but not among three. |
+| `ALeaderThatCommitsEverythingLate...` | Stricter on time, looser by a case. | 20 s in place of 4 minutes. No leader commits all once a minute. |
+| `ReadsLoseNoTimeWithAMinority`, `ASmallProposalPassesABurst...` | Slightly looser. | A read's messages are not counted. The small proposal may come 4 MiB later. |
+| `ALeaderThatDropsProposalsIsDeposed`, `...FeignsSlowness...`, `...CannotHearOrOffer...` | Stricter. | The same 6 s and 12 s, with more cases. |
+| **Earlier verdicts of "looser"** | | |
+| `knownbug.WantByChance`; a currency's code before a split figure; the thief's tag; a payout's short row, last run and taken ID; the backup's gate under rules 6, its planted bug and the wait for the false word; `--receipts` on a folder of payouts; an order repeated in another form; the operator's memory | Mended. | Each has its check again, and the mark that passed either way is deleted. |
+| `b,fra1,850`, seven quoted notes, and a fleet's column of `USD 5000` | Still looser, by design. | The first two need a total, and the column is ignored. |
+| The second key's 125%, the floods' 101% and 111%, a change among mixed releases, `startDeployed`, a late copy with no receipts, a pair's vouch for both | Still looser, by decision. | They are stated limits, or steps of the upgrade. `KeepingOthersOutOfAPoolRaisesNoPay` still bounds every flood. |
+| The host's mock of an outage | Still looser. | Notes survive it. A crash of all keepers leaves 97.5%, by its author's measure, where the test wants 98. |
+| The host's three tests of its schedule; the successors of the spares' tests | Partly mended. | New tests have the notes' margin under a queue, and an unmarked claim. Still missing: the crowds' schedules with notes, an early note, a cut request, a ballot, and an unreachable keeper. |
+| Payouts after two lost mounts, a withdrawal paid by hand, and two cases of a faulty keeper | Still looser. | No test runs the command for them. The planted build comes nearest. |
+| `ALostEpochBlocksNoPlainDebit`; the message for a full list under rules 6; the largest dealing through relays | Still looser. | No test has an epoch that is lost before its credits are copied, or either of the others. |
+| The soak's planted bugs and starved hosts; `alerts_test.yml` | Still looser. | Without `-soak` the test passes unplayed. Starved hosts are documented again, but no check asks for them. The alert's two series are equal wherever they were read. |
