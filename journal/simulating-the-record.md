@@ -11,7 +11,7 @@ and the models behind it had no timers, fetching, torn writes or real code. So a
 | What is judged? | The promises, and also the steps of the argument. A witness sees every sound vote, takes it that the liar signs anything, and so knows each certificate that could exist. | Waiting for forks. Five keepers with a liar, who must fork, did so in only 8 of 400 schedules at first. A wrong quorum shows to the witness in the first schedule. |
 | How are forks provoked? | One fault aims at them: a bare majority commits, and then as many as may forget it and join the rest. | With random partitions only, 3, 5 and 7 keepers forked in 9%, 2% and 1% of schedules. With it, each does in about 24%. |
 | When must the record run? | After each storm, the fewest sound keepers that make a quorum are mended, while the liar goes on. Each must commit and read within 120 s. | Healing everything hides a wedge that one more keeper gets round. That is done too, at the end. |
-| How are bugs planted? | All in one build, chosen by a variable at start. It takes about a minute of one core. | A build for each of 95. Recorded seeds were not needed: the search starts at seed 0, so a change of the engine spoils nothing. |
+| How are bugs planted? | All in one build, chosen by a variable at start. It takes about a minute of one core. | A build for each of 97. Recorded seeds were not needed: the search starts at seed 0, so a change of the engine spoils nothing. |
 
 Signatures only spell out who signed what. A schedule of six is about 10 s of virtual time and 0.1 s of a core. The profile is flat, with a quarter in allocation.
 
@@ -37,21 +37,43 @@ Compacting every four entries made a newcomer chase snapshots for ever, which no
 
 ## Planted bugs
 
-`voting` and `engine` mark 97 rules. Breaking 95 of them is caught: 53 by random schedules of four keepers, 37 by scripts, and 5 by unit tests. The other two guards change nothing, and `bugs_test.go` says why.
+`voting` and `engine` mark 99 rules. Breaking 97 of them is caught: 53 by random schedules of four keepers, 39 by scripts, and 5 by unit tests. The other two guards change nothing, and `bugs_test.go` says why.
 The first 150 schedules caught only 49 of 93. Checks that a keeper holds what it votes for, leads a view in one run, and signs a list in one run caught six more.
 
 The random search is thin in one place: it missed a base that keeps a higher lock, and leaves of another view, which therefore have scripts.
 
-By the coverage of 500 schedules of six, 88 of the marked lines ran or refused something. The rarest were a snapshot whose point the keeper holds (2 times), an offer for another block (25), a false snapshot (42) and a falling stamp (104).
+By the coverage of 500 schedules of six, 88 of the 97 lines then marked ran or refused something. The rarest were a snapshot whose point the keeper holds (2 times), an offer for another block (25), a false snapshot (42) and a falling stamp (104).
 Of the other nine, six belong to other rosters or to forks, two are forestalled by an earlier check, and one needs a change that is blocked for 30 s.
 
 ## The long run
 
-The first 10,000 schedules of six keepers with a liar and an old disk had no fork, and the five failures of progress above. After those mends, the next 10,000 had no failure.
+A first 10,000 schedules of six keepers had the five failures of progress above. Then 100,000 more were played, from seed 30,000: 80,000 with a liar and an old disk, 10,000 with resizing too, and 10,000 with two old disks.
+**None forked, lost a commit, read stale, broke a bound on time or accused a sound keeper. Three failed otherwise.** The engine was mended during the run, so it spans five builds, and only the last 20,000 schedules, with no failure, are of the last.
+
+| seed | what happened | mend |
+| --- | --- | --- |
+| 57724 | The record ran, but one keeper stayed behind. The liar gave it each snapshot 40 s late, and remained its source. | A slow source is passed over, and one that drips gets its long wait once in ten minutes. Applying that to every fetch made honest thin links cause elections. |
+| 80003 | Nothing was ever committed. The liar led, and seemed to have applied more, so every sound leader took itself to be stuck and resigned in its favour. | After a failed view, a leader that lags makes way only for two keepers. |
+| 98194 | A checker was wrong. A keeper repeated its vote for a chain that a snapshot had ruled out. | The checker goes by every commit that could exist, and not only by those that the keeper holds. |
+
+Service after a storm took 0.8 s at the median, and about 10 s at p99 beside a liar. The slowest that passed took 116 s, which is near the limit and has not been traced.
+
+| in those 100,000 | times |
+| --- | --- |
+| entries confirmed; reads checked | 5,727,767; 6,004,571 |
+| power cuts; kills; writes cut short | 338,356; 145,122; 51,208 |
+| old disks; empty disks; vouches | 298,486; 34,987; 215,055 |
+| partitions; split brains; one-way cuts; pauses | 98,500; 119,814; 83,955; 72,460 |
+| wrong clocks; snapshots transferred | 17,646; 130,284 |
+| replacements; growths; shrinkings | 39,308; 8; 398 |
+| lulls that had to serve; those left without a quorum | 120,765; 12,564 |
+| the rarest lie (offers two chains) | 56,898 |
+
+Eight settings of 1 to 5 and 7 keepers had 1,000 schedules each on an earlier build, with no failure. As controls, 5, 3 and 7 keepers with a liar forked in 253, 258 and 221 of 1,000.
 
 ## What remains
 
-- A liar that drips bytes holds up a fetch for 8 s and a refill for 45 s, each time that it is asked.
+- A liar that drips bytes holds up a fetch for 8 s each time that it is asked, and a refill for 45 s once in ten minutes.
 - Each restart of a sound keeper lets a lying leader put record time up to 31 s ahead, as on Raft. The checker allows for that.
 - Once the others have compacted past a fork, a snapshot replaces the loser's state without a halt. Only odd rosters can get there.
 - Random schedules have no limits on bandwidth, no damaged sectors at rest, and no keeper's core or ledger. Scripts have thin links, and `lab/sim` has the ledger.
