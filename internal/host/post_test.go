@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -74,53 +75,85 @@ func TestHostWorksThroughOutagesThatMoveTheSeal(t *testing.T) {
 	}
 }
 
+// lateOutage is an outage near the seal, and what the host goes through meanwhile.
+type lateOutage struct {
+	// The outage begins so long before the seal. The machine stands still once it has worked for stillAfter.
+	beforeSeal, outage, stillAfter, stillFor time.Duration
+	restarts, answerWaits                    bool
+	leastPercent                             uint64
+}
+
+// In these the host has sent its last raise, and does no work in the added time.
+var (
+	suspendedWithTheRecord = lateOutage{20 * time.Millisecond, 12 * time.Second, time.Minute, 12 * time.Second, false, false, 98}
+	downWithTheRecord      = lateOutage{20 * time.Millisecond, 12 * time.Second, time.Hour, 0, true, false, 98}
+)
+
 func TestHostRaisesInAddedTimeOnlyIfThatKeepsItsPace(t *testing.T) {
 	testmode.Full(t)
-	for name, c := range map[string]struct {
-		// The outage begins so long before the seal. The machine stands still once it has worked for stillAfter.
-		beforeSeal, outage, stillAfter, stillFor time.Duration
-		restarts, answerWaits                    bool
-		leastPercent                             uint64
-	}{
-		"suspended with the record":       {20 * time.Millisecond, 12 * time.Second, time.Minute, 12 * time.Second, false, false, 98},
-		"down with the record":            {20 * time.Millisecond, 12 * time.Second, time.Hour, 0, true, false, 98},
-		"slower after a post that waited": {3 * time.Second, 10 * time.Second, 70 * time.Second, 3 * time.Second, false, false, 95},
-		"paused before a post's answer":   {1200 * time.Millisecond, 12 * time.Second, 59 * time.Second, 10 * time.Second, false, true, 96},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				r := timedRecord(t)
-				usual := uint64(unitsPerMs * r.until(working).GetParams().GetWorkMs())
-				plan, steady := steadyPlan(), steadyPlan().Work
-				var standStill sync.Once
-				plan.Work = func(p puzzle.Puzzle) puzzle.Puzzle {
-					p = steady(p)
-					return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
-						if i == uint64(unitsPerMs*c.stillAfter.Milliseconds()) {
-							standStill.Do(func() { time.Sleep(c.stillFor) })
-						}
-						return p.Unit(job, i)
-					})
-				}
-				h := r.start(0, plan, oneCore, func(config *Config) {
-					if c.answerWaits {
-						config.API = slowAnswer{config.API, 95 * usual / 100, usual, c.stillFor}
-					}
-				})
-				r.sleepUntil(r.until(working).GetSealAt() - c.beforeSeal.Milliseconds())
-				if c.restarts {
-					h.stop()
-				}
-				r.outage(c.outage)
-				if c.restarts {
-					r.start(0, plan, oneCore) // the units that it has done take no time again, as if they were saved
-				}
-				if pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace(); pace < c.leastPercent*usual/100 {
-					t.Errorf("its pace is %d, and %d in a calm epoch", pace, usual)
+	ledgertest.EachRules(t, protocol.Version6, func(t *testing.T, rules uint32) {
+		for name, c := range map[string]lateOutage{
+			"suspended with the record":       suspendedWithTheRecord,
+			"down with the record":            downWithTheRecord,
+			"slower after a post that waited": {3 * time.Second, 10 * time.Second, 70 * time.Second, 3 * time.Second, false, false, 95},
+			"paused before a post's answer":   {1200 * time.Millisecond, 12 * time.Second, 59 * time.Second, 10 * time.Second, false, true, 96},
+		} {
+			fault := (*record).crash
+			if (c == suspendedWithTheRecord || c == downWithTheRecord) && rules >= protocol.Version7 {
+				fault = (*record).outage // a crash is TestKnownIssueACrashOfAllKeepersLosesClosingNotes
+			}
+			t.Run(name, func(t *testing.T) {
+				if kept, did := c.play(t, rules, fault); !kept {
+					t.Error(did)
 				}
 			})
+		}
+	})
+}
+
+func TestKnownIssueACrashOfAllKeepersLosesClosingNotes(t *testing.T) {
+	testmode.Full(t)
+	for name, c := range map[string]lateOutage{"suspended with the record": suspendedWithTheRecord, "down with the record": downWithTheRecord} {
+		t.Run(name, func(t *testing.T) {
+			kept, did := c.play(t, protocol.Version7, (*record).crash)
+			knownbug.Want(t, kept, "%s", did)
 		})
 	}
+}
+
+// play reports whether the host keeps enough of its pace.
+func (c lateOutage) play(t *testing.T, rules uint32, fault func(*record, time.Duration)) (kept bool, did string) {
+	synctest.Test(t, func(t *testing.T) {
+		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: []uint64{testScore}, Rules: rules, Tune: func(p *pb.Params) { p.Cost = 16 }}))
+		usual := uint64(unitsPerMs * r.until(working).GetParams().GetWorkMs())
+		plan, steady := steadyPlan(), steadyPlan().Work
+		var standStill sync.Once
+		plan.Work = func(p puzzle.Puzzle) puzzle.Puzzle {
+			p = steady(p)
+			return unitFunc(func(job puzzle.Job, i uint64) puzzle.Output {
+				if i == uint64(unitsPerMs*c.stillAfter.Milliseconds()) {
+					standStill.Do(func() { time.Sleep(c.stillFor) })
+				}
+				return p.Unit(job, i)
+			})
+		}
+		h := r.start(0, plan, oneCore, func(config *Config) {
+			if c.answerWaits {
+				config.API = slowAnswer{config.API, 95 * usual / 100, usual, c.stillFor}
+			}
+		})
+		r.sleepUntil(r.until(working).GetSealAt() - c.beforeSeal.Milliseconds())
+		if c.restarts {
+			h.stop()
+		}
+		fault(r, c.outage)
+		if c.restarts {
+			r.start(0, plan, oneCore) // the units that it has done take no time again, as if they were saved
+		}
+		pace := r.net.Hosts[0].In(r.settle()).GetPayout().GetPace()
+		kept, did = pace >= c.leastPercent*usual/100, fmt.Sprintf("its pace is %d, and %d in a calm epoch", pace, usual)
+	})
+	return kept, did
 }
 
 // slowAnswer holds back the answer to a claim whose score is in a range, once that is logged.

@@ -83,7 +83,7 @@ func verifyStandIn(message, signature []byte) error {
 	return err
 }
 
-// outage takes the record down for a while.
+// outage takes the record down for a while. The keepers keep their notes, as in a partition.
 func (r *record) outage(length time.Duration) {
 	var from int64
 	r.write(func() { r.down, from = true, r.net.Now })
@@ -93,6 +93,12 @@ func (r *record) outage(length time.Duration) {
 		r.logNotes()
 		r.net.Outage(length.Milliseconds())
 	})
+}
+
+// crash is an outage in which the keepers lose their notes.
+func (r *record) crash(length time.Duration) {
+	r.write(func() { r.down, r.notes = true, nil })
+	r.outage(length)
 }
 
 // sleepUntil lets record time pass.
