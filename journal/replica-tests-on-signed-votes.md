@@ -66,7 +66,7 @@ Each old name begins with `KnownIssue`. They stay open for networks on Raft.
 
 ## Not ported, or weaker
 
-- `AnOldDiskServesNothingBesideAKeeperThatMissedItsOwnRemoval` **fails on signed votes, and was dropped.** After two keepers have become one, the removed one can lead an old disk of the other into the generation in which that is alone, and it then serves. A lone keeper bears no old disk on either engine, but Raft caught this one case.
+- `AnOldDiskServesNothingBesideAKeeperThatMissedItsOwnRemoval` **fails on signed votes** (`TestKnownIssueAnOldDiskServesBesideARemovedKeeper`). After two keepers have become one, the removed one can lead an old disk of the other into the generation in which that is alone, and it then serves. A lone keeper bears no old disk on either engine, but Raft caught this one case.
 - `NoFollowerComplainsOfALeaderThatIsOnlySlow` keeps three of its five cases. The two with only some narrow links fail, and are now part of the known issue of thin links.
 - `TheRecordGoesOnIfOnlyItsLeaderRemembersFastClocks` wants commits, and no longer the survival of an item that was never confirmed.
 - `ASmallProposalPassesABurst...` allows one block past the window. `LeadersThatAreAllSlow...` delays batches of 16 KiB, as smaller ones now share the beats' lane.

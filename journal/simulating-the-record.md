@@ -54,7 +54,7 @@ A first 10,000 schedules of six keepers had the five failures of progress above.
 | --- | --- | --- |
 | 57724 | The record ran, but one keeper stayed behind. The liar gave it each snapshot 40 s late, and remained its source. | A slow source is passed over, and one that drips gets its long wait once in ten minutes. Applying that to every fetch made honest thin links cause elections. |
 | 80003 | Nothing was ever committed. The liar led, and seemed to have applied more, so every sound leader took itself to be stuck and resigned in its favour. | After a failed view, a leader that lags makes way only for two keepers. |
-| 98194 | A checker was wrong. A keeper repeated its vote for a chain that a snapshot had ruled out. | The checker goes by every commit that could exist, and not only by those that the keeper holds. |
+| 98194 | A checker was wrong. A keeper repeated its vote for a chain that a snapshot had ruled out. | The checker goes by every commit that could exist, and not only by those that the keeper holds. A second reader, a model, found it slightly looser: it passes any vote for a block that a commit has ruled out. Such a block commits only in a fork, which is checked. |
 
 Service after a storm took 0.8 s at the median, and about 10 s at p99 beside a liar. The slowest that passed took 116 s, which is near the limit and has not been traced.
 

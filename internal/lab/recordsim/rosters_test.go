@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -180,4 +181,19 @@ func TestAPairThatRestartsDuringAChangeNeedsNoVouch(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The removed keeper leads the old disk into the generation in which that is alone.
+func TestKnownIssueAnOldDiskServesBesideARemovedKeeper(t *testing.T) {
+	c := running(t, 2)
+	c.backUp(1)
+	c.changeTo(1)
+	c.partition([]uint64{2})
+	c.propose(1, "x")
+	c.run(second)
+	c.want(c.has(1, "x"), "the lone keeper has committed nothing")
+	c.rollBack(1)
+	c.partition()
+	c.run(10 * second)
+	knownbug.Want(t, c.status(1).Recovering || c.has(1, "x"), "the old disk has rejoined without what it had confirmed")
 }
