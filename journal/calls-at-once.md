@@ -34,3 +34,37 @@ A keeper's time for a sample is measured on what it has run, which at the first 
 The limit of 170 s was too short for the first two rows, so these runs give no ratio. An earlier run of f0e808ab on such a machine, with a window of 300 s, gave 94 s, 127 ballots and 134 ms. With a window of 60 s its epoch settled 148 s after the seed. The windows differ because a run lasts at least its window. In the third round other tenants took some of the cores' time.
 
 Keepers are still busy for 97% of the time or more, now mostly with the bonded samples. A first trial with one call had 2.2 ballots a host.
+
+## More hosts on a cheap puzzle
+
+One run beside other work, at a load of 180, took 113 s with these changes, where one of f0e808ab had taken 11 s. That did not recur on an idle AMD EPYC of 32 cores. These are three runs of each, in turns, of
+
+```sh
+bench/bad-day/play.py --hosts 3200 --window 12 --cost 1 --silent 0.02
+```
+
+| | `f0e808ab` | `54ee459f` |
+| --- | --- | --- |
+| seed to final, p99, s | none: each run was ended after 85 s | 6.5, 4.8, 5.3 |
+| the same by the observer | | 6.8, 5.4, 6.1 |
+| keepers' CPU a claim, ms | | 5.8, 4.5, 5.0 |
+| claims accepted, of 3,200 | | 3,196, 3,198, 3,190 |
+
+No promise was broken, but the script gives no number when a claim is lost. A fourth run, of `c379ed2e`, had a p99 of 5.2 s and lost two claims: both were posted and not sealed. With `--silent 0 --lost 0`, one run each, `f0e808ab` lost 20 claims before the seal and `c379ed2e` lost 3. So the loss is not new. Its cause was not traced: 6 s of work may be too short for 3,200 hosts on keepers of one thread.
+
+**The script can note the seed late.** It learns of the seed by asking a keeper from the hosts' address. In that last run of `c379ed2e` it printed a p99 of -2.3 s, where the observer had 2.7 s. For `f0e808ab` they were 3.7 and 5.2 s. So read `observer_p99` beside the number.
+
+## The calm day
+
+These runs have [closing notes](closing-notes.md), bulletins and the other changes between the two commits as well. They are three of each, in turns and with no warm-up, on such a machine, by `bench/one-machine/play.py PROGRAM scenarios/NAME.toml`. Phases were cut to 10, 8 and 2 s for `kestrel`, and to 12, 25 and 3 s for `module-checks`. Every claim passed, and no promise was broken.
+
+| | `f0e808ab` | `c379ed2e` |
+| --- | --- | --- |
+| `kestrel`: final, p99, s | 0.51, 0.41, 0.44 | 0.44, 0.45, 0.48 |
+| keepers' CPU a host, ms | 2.18, 1.53, 1.75 | 1.77, 1.84, 1.92 |
+| `module-checks`: final, p99, s | 5.84, 4.84, 4.93 | 5.05, 4.99, 5.46 |
+| keepers' CPU a host, ms | 50.6, 41.0, 42.9 | 53.0, 52.5, 57.3 |
+| keepers' samples | 2,534, 2,264, 1,860 | 2,240, 1,935, 2,190 |
+| ballots | 1,110, 1,003, 1,039 | 1,047, 1,043, 1,064 |
+
+The times lie within the earlier range. **On the module, keepers take 24% more CPU a host** by the medians, and the ranges do not overlap. They ran no more samples and took about as many ballots. Nobody has profiled it, so it is not known which change costs that.
