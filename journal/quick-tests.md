@@ -26,6 +26,17 @@ Five minutes of two cores are 600 s, and a first run must compile too. We had gu
 
 One sweep cannot be cut: with 2 seeds of 60, the test of flipped bits fails its own check that every sort of message was hit. It runs only in full.
 
+## Measured
+
+At aa6670ae, on two cores of an otherwise idle machine, with the modules downloaded. The runs went side by side on different cores.
+
+| build cache | `go test ./...` |
+| --- | --- |
+| warm | 181 s |
+| empty | 377, 375 and 376 s |
+
+So a first run misses the goal of 5 minutes, and half of it is compiling. The slowest packages are `keeper` with 26 s, `virtual` with 22, `ledger` with 19 and `host` with 18. Still to try: a limit of 0.3 s, which by the table above saves up to 100 s.
+
 ## Bug 128: tests that could not fail
 
 - **Seven tests of known issues passed either way.** `WantByChance` is gone. A bug of chance is played until it shows, and the test fails if no try shows it. Seed 56 showed its loss in 1 of 6 runs. Its one fault alone showed it in 3 of 10 at half the cost, and more loss of packets made it no surer: 2 of 10 at both 50% and 70%.

@@ -39,7 +39,7 @@ Both finds need a change of keepers that waits for its newcomer, while one keepe
 | find | outcome |
 | --- | --- |
 | No closing note counted through relays, which cost 18 to 24% of a phase of 16 s. | [fixed](closing-notes.md) |
-| Posts waited for a second signature that never came, so hosts closed 850 ms early. | [fixed](bulletins.md) |
+| Posts waited for a second signature that never came, so hosts closed 850 ms early. | [fixed](bulletins.md), but a stream of bulletins still stops then, which is a known issue |
 | Version 6's `relays add` drops the stated sites. | not fixed: a step of the upgrade |
 | By reading: `spareVotes` does not count idle slots, so keepers may call second committees in vain. | [fixed](idle-slots.md) |
 
@@ -83,7 +83,7 @@ A model that wrote none of them read these changes, up to 8c931624. It ran nothi
 | `knownbug.WantByChance`; a currency's code before a split figure; the thief's tag; a payout's short row, last run and taken ID; the backup's gate under rules 6, its planted bug and the wait for the false word; `--receipts` on a folder of payouts; an order repeated in another form; the operator's memory | Mended. | Each has its check again, and the mark that passed either way is deleted. |
 | `b,fra1,850`, seven quoted notes, and a fleet's column of `USD 5000` | Still looser, by design. | The first two need a total, and the column is ignored. |
 | The second key's 125%, the floods' 101% and 111%, a change among mixed releases, `startDeployed`, a late copy with no receipts, a pair's vouch for both | Still looser, by decision. | They are stated limits, or steps of the upgrade. `KeepingOthersOutOfAPoolRaisesNoPay` still bounds every flood. |
-| The host's mock of an outage | Still looser. | Notes survive it. A crash of all keepers leaves 97.5%, by its author's measure, where the test wants 98. |
+| The host's mock of an outage | Since mended, with no second reader. | Notes survived it. With a crash the old limit of 98% holds under rules 6, and under rules 7 it is `TestKnownIssueACrashOfAllKeepersLosesClosingNotes`. |
 | The host's three tests of its schedule; the successors of the spares' tests | Partly mended. | New tests have the notes' margin under a queue, and an unmarked claim. Still missing: the crowds' schedules with notes, an early note, a cut request, a ballot, and an unreachable keeper. |
 | Payouts after two lost mounts, a withdrawal paid by hand, and two cases of a faulty keeper | Still looser. | No test runs the command for them. The planted build comes nearest. |
 | `ALostEpochBlocksNoPlainDebit`; the message for a full list under rules 6; the largest dealing through relays | Still looser. | No test has an epoch that is lost before its credits are copied, or either of the others. |
