@@ -73,7 +73,7 @@ func TestDebitsGoOnAmongFarKeepersAndSteadyCredits(t *testing.T) {
 		places.place(t, id, config)
 	}}))
 	places.between.Impose(proxy.Condition{Delay: 40 * time.Millisecond})
-	awaitBackups(p.Cluster, 1)
+	listBackup(t, p.Cluster)
 	credited, stop := creditSteadily(t, p.Cluster)
 	defer stop()
 	debit := func(when ...any) {

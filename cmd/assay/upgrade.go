@@ -49,14 +49,20 @@ func upgradeStatusCommand() *cobra.Command {
 
 func describeReadiness(r operator.Readiness) []string {
 	next := r.Rules + 1
-	if next > protocol.Version && r.UpgradeEpoch == 0 {
-		return []string{fmt.Sprintf("Epoch %d runs under rules %d. This program knows rules up to %d, so it has none to activate.", r.Epoch, r.Rules, protocol.Version)}
+	hasNone := next > protocol.Version && r.UpgradeEpoch == 0
+	none := fmt.Sprintf("This program knows rules up to %d, so it has none to activate.", protocol.Version)
+	// An earlier program still counts the servers while a later release is rolled out.
+	if hasNone && operator.CountReady(r.Keepers)+operator.CountReady(r.Relays) == 0 {
+		return []string{fmt.Sprintf("Epoch %d runs under rules %d. %s", r.Epoch, r.Rules, none)}
 	}
 	lines := []string{
 		fmt.Sprintf("Epoch %d runs under rules %d. Ready for rules %d:", r.Epoch, r.Rules, next),
 		fmt.Sprintf("  keepers  %d of %d, and %d are needed", operator.CountReady(r.Keepers), len(r.Keepers), r.KeepersNeeded),
 		fmt.Sprintf("  relays   %d of %d", operator.CountReady(r.Relays), len(r.Relays)),
 		"  hosts    " + describeReadyWeight(r),
+	}
+	if hasNone {
+		return append(lines, none)
 	}
 	for _, risk := range r.Risks() {
 		lines = append(lines, "Not ready: "+risk+".")

@@ -62,6 +62,8 @@ func foundMarket(t *testing.T, program string) *market {
 	for name := range m.args {
 		m.install(program, name)
 	}
+	m.awaitAnswer(program, "status", "fed by keeper 1")
+	m.expect(program, "backups add --lone-feeder 1", 0)
 	return m
 }
 

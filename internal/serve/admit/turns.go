@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,8 +22,11 @@ type turns struct {
 	waiting []waiter
 }
 
-// usage is the work that one connection has caused. The lock of its address's turns guards it.
-type usage struct{ work time.Duration }
+// usage is the work that one connection has caused. Only its address's turns add to it,
+// but once the connection is known, it is read under the lock of its own.
+type usage struct{ nanoseconds atomic.Int64 }
+
+func (u *usage) work() time.Duration { return time.Duration(u.nanoseconds.Load()) }
 
 type waiter struct {
 	work    time.Duration
@@ -32,7 +36,7 @@ type waiter struct {
 func (t *turns) add(to *usage, work time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	to.work = max(to.work, t.level) + work
+	to.nanoseconds.Store(int64(max(to.work(), t.level) + work))
 }
 
 // skip notes a connection that goes on without a turn. Work that kept nobody waiting is not held against it later.
@@ -40,7 +44,7 @@ func (t *turns) skip(of *usage) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.taken {
-		t.level = max(t.level, of.work)
+		t.level = max(t.level, of.work())
 	}
 }
 
@@ -61,7 +65,7 @@ func (t *turns) take(ctx context.Context, of *usage) error {
 func (t *turns) join(of *usage) waiter {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	w := waiter{work: max(of.work, t.level), granted: make(chan struct{})}
+	w := waiter{work: max(of.work(), t.level), granted: make(chan struct{})}
 	if !t.taken {
 		t.grant(w)
 		return w
