@@ -44,3 +44,19 @@ So a first run misses the goal of 5 minutes, and half of it is compiling. The sl
 - **The soak ran hosts at nice 10,** and then failed a schedule for their lost claims. They now have the keepers' priority, with which [100 of 100 had passed](overload.md). This was not played again.
 - **Most of the ledger's tests ran only under the newest rules.** CI now runs its quick tests under rules 5 and 6 too. Of about 400, 19 need rules 7 and 33 more need rules 6.
 - **Left:** `TestKeepersThatHangLeaveNoLookUpToOneKeepersWord` still plays one order of keepers. Its slow orders come from the four ways to confirm an answer, which one function is to replace.
+
+## The upgrade tests' clock crawled after a pause
+
+`TestAnOpenEpochFinishesAfterAnUpgrade` gave up after 3 minutes in two busy runs of CI, with an epoch just short of its deadline. We first took it for a storm of heartbeats that version 7 had caused, as the log had 21,000 entries.
+
+Pausing the test's process at random, for up to 3 s, showed the same crawl on f0e808ab. The test moves the keepers' clock by hand. After a pause, record time is ahead of that clock, and the keepers' heartbeats wait for it. The test took them to be behind, and added only a millisecond a look.
+
+After 300 such looks the clock now runs on, no faster than a real one. No limit or assertion changed.
+
+| build, under random pauses | runs over 60 s |
+| --- | --- |
+| f0e808ab | 4 of 8 |
+| version 7 | 2 of 8 |
+| version 7, with the clock that runs on | 0 of 24; the longest took 38 s |
+
+The paused runs showed no storm, so the 21,000 entries are not explained. Our guess is a heartbeat for each millisecond of the crawl.

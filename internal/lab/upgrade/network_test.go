@@ -31,6 +31,9 @@ const (
 	patience = 3 * time.Minute
 	// stepMs is short of the jump that counts as an outage, with the fixtures' windows.
 	stepMs = 600
+	// lookGap is the least time between looks at the keepers. After looksBeforeRunning at which they have not kept up, the clock runs on.
+	lookGap            = 10 * time.Millisecond
+	looksBeforeRunning = 300
 	// lastKeeper is the highest ID in any fixture.
 	lastKeeper = 7
 )
@@ -48,6 +51,8 @@ type network struct {
 	client  *client.Client
 	wallMs  atomic.Int64
 	keepers []*keeper.Keeper
+	// behind counts the looks in a row at which the keepers had not kept up with the clock.
+	behind int
 
 	ctx     context.Context
 	cancel  func()
@@ -150,7 +155,7 @@ func (n *network) await(what string, holds func(*pb.GetStatusResponse) bool) {
 		if time.Now().After(giveUp) {
 			n.t.Fatalf("gave up waiting until %s: %v, %v", what, status, err)
 		}
-		time.Sleep(10 * time.Millisecond)
+		time.Sleep(lookGap)
 	}
 }
 
@@ -200,8 +205,15 @@ func (n *network) settle(number uint64) {
 // step moves the clock on, if the keepers have kept up with it and a status still shows their phase.
 func (n *network) step(s *pb.GetStatusResponse) {
 	if !keepertest.CatchUp(&n.wallMs, n.keepers) {
+		// If the machine pauses, record time can get seconds ahead of this clock, and keepers then wait for the clock.
+		// At CatchUp's millisecond a look that takes minutes, so it then runs as fast as a real one at most.
+		n.behind++
+		if n.behind > looksBeforeRunning {
+			n.wallMs.Add(lookGap.Milliseconds() - 1)
+		}
 		return
 	}
+	n.behind = 0
 	now, err := n.client.GetEpoch(n.ctx, new(pb.GetEpochRequest))
 	if err == nil && now.GetEpoch().GetPhase() == s.GetEpoch().GetPhase() {
 		n.wallMs.Add(stepMs)
