@@ -51,12 +51,12 @@ So a first run misses the goal of 5 minutes, and half of it is compiling. The sl
 
 Pausing the test's process at random, for up to 3 s, showed the same crawl on f0e808ab. The test moves the keepers' clock by hand. After a pause, record time is ahead of that clock, and the keepers' heartbeats wait for it. The test took them to be behind, and added only a millisecond a look.
 
-After 300 such looks the clock now runs on, no faster than a real one. No limit or assertion changed.
+After 300 such looks the clock now runs on, no faster than a real one, for up to 7 s. No limit or assertion changed. Our first form had no such bound, and a second reader, a model, saw that it would hide a stall of minutes.
 
 | build, under random pauses | runs over 60 s |
 | --- | --- |
 | f0e808ab | 4 of 8 |
 | version 7 | 2 of 8 |
-| version 7, with the clock that runs on | 0 of 24; the longest took 38 s |
+| version 7, with the clock that runs on | 0 of 24; the longest took 39 s |
 
 The paused runs showed no storm, so the 21,000 entries are not explained. Our guess is a heartbeat for each millisecond of the crawl.

@@ -67,7 +67,7 @@ A model that wrote none of them read these changes, up to 8c931624. It ran nothi
 | `MemoryIsPreparedOnceBeforeEachBurst...`, the host mock's notes, the list of an order's fields | As strict. | Exact times for a changed design, a new argument, and a new part of a roster's order. |
 | The mended tests of payouts, addresses and receipts; `OneFaultyBuildBreaksNoPromiseAndNoPayout` | As strict, or stricter. | The same faults and judge, on the command. More false reports, and a receipt beside a custom role. |
 | The case `second_backup_takes_a_moved_backups_id` | Looser. | Two tests check the new ID and the withheld debit apart. Neither founds a network from the moved backup. |
-| `DebitsGoOnAmongFarKeepers...`, `ARollingUpgrade` | Changed later, with no second reader. | An order now lists the backup in their set-up, since it no longer lists itself. |
+| `DebitsGoOnAmongFarKeepers...`, `ARollingUpgrade` | As strict, by a later reader. | An order now lists the backup in their set-up, since it no longer lists itself. |
 | **Ports to signed votes** | | |
 | 36 of the 42 with the same name | As strict, or stricter. | The same faults and limits. Some add six keepers. |
 | `ASuccessorThatMissedItsOwnPromotion...` | Looser. | Three keepers, of which the successor alone misses it. It was five, and two missed it. |
@@ -84,7 +84,7 @@ A model that wrote none of them read these changes, up to 8c931624. It ran nothi
 | `knownbug.WantByChance`; a currency's code before a split figure; the thief's tag; a payout's short row, last run and taken ID; the backup's gate under rules 6, its planted bug and the wait for the false word; `--receipts` on a folder of payouts; an order repeated in another form; the operator's memory | Mended. | Each has its check again, and the mark that passed either way is deleted. |
 | `b,fra1,850`, seven quoted notes, and a fleet's column of `USD 5000` | Still looser, by design. | The first two need a total, and the column is ignored. |
 | The second key's 125%, the floods' 101% and 111%, a change among mixed releases, `startDeployed`, a late copy with no receipts, a pair's vouch for both | Still looser, by decision. | They are stated limits, or steps of the upgrade. `KeepingOthersOutOfAPoolRaisesNoPay` still bounds every flood. |
-| The host's mock of an outage | Since mended, with no second reader. | Notes survived it. With a crash the old limit of 98% holds under rules 6, and under rules 7 it is `TestKnownIssueACrashOfAllKeepersLosesClosingNotes`. |
+| The host's mock of an outage | Since mended, and read by a later reader. | Notes survived it. With a crash the old limit of 98% holds under rules 6, and under rules 7 it is `TestKnownIssueACrashOfAllKeepersLosesClosingNotes`. |
 | The host's three tests of its schedule; the successors of the spares' tests | Partly mended. | New tests have the notes' margin under a queue, and an unmarked claim. Still missing: the crowds' schedules with notes, an early note, a cut request, a ballot, and an unreachable keeper. |
 | Payouts after two lost mounts, a withdrawal paid by hand, and two cases of a faulty keeper | Still looser. | No test runs the command for them. The planted build comes nearest. |
 | `ALostEpochBlocksNoPlainDebit`; the message for a full list under rules 6; the largest dealing through relays | Still looser. | No test has an epoch that is lost before its credits are copied, or either of the others. |

@@ -117,6 +117,10 @@ func TestKnownIssueACrashOfAllKeepersLosesClosingNotes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			kept, did := c.play(t, protocol.Version7, (*record).crash)
 			knownbug.Want(t, kept, "%s", did)
+			c.leastPercent = 97
+			if kept, did := c.play(t, protocol.Version7, (*record).crash); !kept {
+				t.Errorf("it loses more than is known: %s", did)
+			}
 		})
 	}
 }

@@ -34,6 +34,8 @@ const (
 	// lookGap is the least time between looks at the keepers. After looksBeforeRunning at which they have not kept up, the clock runs on.
 	lookGap            = 10 * time.Millisecond
 	looksBeforeRunning = 300
+	// looksOfRunning covers the 5 s by which record time can stand ahead of the clocks. It hides no longer stall.
+	looksOfRunning = 700
 	// lastKeeper is the highest ID in any fixture.
 	lastKeeper = 7
 )
@@ -208,7 +210,7 @@ func (n *network) step(s *pb.GetStatusResponse) {
 		// If the machine pauses, record time can get seconds ahead of this clock, and keepers then wait for the clock.
 		// At CatchUp's millisecond a look that takes minutes, so it then runs as fast as a real one at most.
 		n.behind++
-		if n.behind > looksBeforeRunning {
+		if n.behind > looksBeforeRunning && n.behind <= looksBeforeRunning+looksOfRunning {
 			n.wallMs.Add(lookGap.Milliseconds() - 1)
 		}
 		return
