@@ -63,11 +63,15 @@ func TestKnownIssueNoBulletinsComeWhileAChangeWaitsAndAKeeperIsDown(t *testing.T
 		}
 		return false
 	}
-	if !comesWithin(patience) {
-		t.Fatal("no bulletin came while all three keepers ran")
-	}
-	n.Stop(2)
+	// The test's clock stands still, so the record has a new entry to sign only when that is moved.
 	n.RunTo(1, pb.Phase_PHASE_WORK)
+	moveOn := func() { n.RunPast(n.Leader().GetNow() + 5_000) }
+	n.Until("a bulletin comes while all three keepers run", func() bool {
+		moveOn()
+		return comesWithin(twoReadingsOfTheClocks)
+	})
+	n.Stop(2)
+	moveOn()
 	came := comesWithin(twoReadingsOfTheClocks)
 	knownbug.Want(t, came, "two keepers of three run the record, and a bulletin came: %t", came)
 }
