@@ -80,3 +80,9 @@ Most of what many copies lose in a minute goes to growing their requests, up to 
 | 1.5 s | 0.77, 0.67, 0.71 | 0.84, 0.84, 0.84 |
 | 3 s | 0.57, 0.33, 0.38 | 0.69, 0.68, 0.68 |
 | 0 to 3 s | 0.71, 0.53, 0.60 | 0.83, 0.83, 0.82 |
+
+## A race that stayed
+
+`TestARestartDoesNotForgiveARunnerThatIsTooSlowForVotes` failed in 31 of 270 runs at f0e808ab, on a busy machine. If the runner's trial ended before the folder had been read, nothing gave it the stored units: the reader asked only a runner that was fast enough for votes. So it did the next epoch's work, and cost that pay too.
+
+Our first guess was that the work overtook the trial. Making it wait changed nothing: 30 of 160 runs failed. The reader now asks any runner that has answered its trial rightly, and 200 of 200 runs pass.

@@ -60,3 +60,5 @@ After 300 such looks the clock now runs on, no faster than a real one, for up to
 | version 7, with the clock that runs on | 0 of 24; the longest took 39 s |
 
 The paused runs showed no storm, so the 21,000 entries are not explained. Our guess is a heartbeat for each millisecond of the crawl.
+
+The set-up of `TestKnownIssueNoBulletinsComeWhileAChangeWaitsAndAKeeperIsDown` also failed once on a busy machine: no bulletin came while all keepers ran. Its clock stood still, so no new entry was signed. It now moves the clock while it waits. That cause is a guess, and the change has had no second reader.

@@ -46,7 +46,7 @@ func Remember(ctx context.Context, m Module, runner *Runner, store Store) error 
 	}
 	runner.recordOn(m).earlier.Store(new(slices.Clone(stored)))
 	var ask Ask
-	if now := runner.programFor(m); now != nil {
+	if now := runner.recordOn(m).working.Load(); now != nil && now.ctx.Err() == nil {
 		ask = now.ask
 	}
 	runner.retry(ctx, m, ask)

@@ -39,6 +39,8 @@ type Runner struct {
 type record struct {
 	miss    Miss
 	earlier atomic.Pointer[[]puzzle.Unit]
+	// working is the last program to answer its trial rightly, however slowly. It gets those units, whichever of the two comes first.
+	working atomic.Pointer[program]
 }
 
 func (r *Runner) recordOn(m Module) *record {
@@ -116,6 +118,7 @@ func (r *Runner) Admit(ctx context.Context, m Module, ask Ask) error {
 	}
 	// One that is too slow for samples may still do a host's work.
 	if err == nil || errors.Is(err, ErrSlower) {
+		r.recordOn(m).working.Store(&program{ctx: ctx, ask: ask})
 		r.retry(ctx, m, ask)
 	}
 	if r.Outvoted(m) {
