@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
@@ -45,7 +45,7 @@ func (f *faults) configure(_ uint64, config *keeper.Config) {
 	clock := config.Clock
 	config.Clock = func() time.Time { return clock().Add(time.Duration(f.skewMs.Load()) * time.Millisecond) }
 	config.Data = faultyDisk{config.Data, f}
-	config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
+	config.NewReplica = func(settings consensus.Config) (keeper.Replica, error) {
 		runner, err := keeper.NewReplica(settings)
 		signer := protocol.Signer{Network: protocol.NetworkID(config.Network), Key: get(config.Keys.Identity()).Signing}
 		return faultyLog{runner, f, signer}, err
@@ -65,7 +65,7 @@ type faultyLog struct {
 	signer protocol.Signer
 }
 
-func (l faultyLog) Status() replica.Status {
+func (l faultyLog) Status() consensus.Status {
 	status := l.Replica.Status()
 	if l.accuses.Load() {
 		status.Faulty, status.Deposed = []uint64{2}, []uint64{2}

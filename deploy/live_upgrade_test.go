@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -20,7 +20,7 @@ func TestAKeeperThatWentBackUnderAnActivationAlertsUntilThatIsCancelled(t *testi
 	n := newNetwork(t, keepertest.Options{Configure: func(id uint64, config *keeper.Config) {
 		new(faults).configure(id, config)
 		newReplica := config.NewReplica
-		config.NewReplica = func(settings replica.Config) (_ keeper.Replica, err error) {
+		config.NewReplica = func(settings consensus.Config) (_ keeper.Replica, err error) {
 			signingLog, err = newReplica(settings)
 			return signingLog, err
 		}

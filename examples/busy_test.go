@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -28,7 +28,7 @@ type busyKeepers struct {
 }
 
 func (b *busyKeepers) configure(_ uint64, config *keeper.Config) {
-	config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
+	config.NewReplica = func(settings consensus.Config) (keeper.Replica, error) {
 		runner, err := keeper.NewReplica(settings)
 		signer := protocol.Signer{Network: protocol.NetworkID(config.Network), Key: get(config.Keys.Identity()).Signing}
 		return busyLog{runner, b, signer}, err

@@ -18,8 +18,8 @@ import (
 var layers = [][]string{
 	{"internal/support"},
 	{"beacon committee odds proof proto protocol puzzle scenarios vectors vote"},
-	{"internal/ledger", "internal/storage", "internal/wire", "internal/consensus/pki", "internal/record/results", "internal/operator/weights"},
-	{"internal/consensus", "client"},
+	{"internal/ledger internal/legacy", "internal/storage", "internal/wire", "internal/consensus/pki", "internal/record/results", "internal/operator/weights"},
+	{"internal/consensus internal/legacy/replica", "client"},
 	{"internal/setup", "internal/serve", "internal/owner"},
 	{"internal/keeper", "internal/relay", "internal/host"},
 	{"internal/operator", "internal/record"},
@@ -102,7 +102,7 @@ func TestForbiddenImportsAreRefused(t *testing.T) {
 		"internal/host/host.go":        "internal/lab/testnet/behaviour",
 		"internal/keeper/core/core.go": "internal/ledger/ledgertest",
 		"cmd/assay/host.go":            "internal/lab/flood",
-		"client/client.go":             "internal/consensus/replica",
+		"client/client.go":             "internal/legacy/replica",
 		"internal/misc/misc.go":        "protocol",
 	} {
 		if objection(file, pkg) == "" {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/ledger/recall"
+	"kestrelgrid.example/assay/internal/legacy/recall"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )

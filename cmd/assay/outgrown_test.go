@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keeper/members"
@@ -36,7 +36,7 @@ type trustingReplica struct {
 	trusting *atomic.Bool
 }
 
-func (r trustingReplica) Status() replica.Status {
+func (r trustingReplica) Status() consensus.Status {
 	s := r.Replica.Status()
 	if r.trusting.Load() {
 		s.Working = s.Members
@@ -47,7 +47,7 @@ func (r trustingReplica) Status() replica.Status {
 func outgrow(t *testing.T, copyWhileAwaited bool) *outgrown {
 	o, oldKeys := new(outgrown), t.TempDir()
 	c := keepertest.New(t, keepertest.Options{Configure: func(id uint64, config *keeper.Config) {
-		config.NewReplica = func(config replica.Config) (keeper.Replica, error) {
+		config.NewReplica = func(config consensus.Config) (keeper.Replica, error) {
 			r, err := keeper.NewReplica(config)
 			return trustingReplica{r, &o.trusting}, err
 		}

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
@@ -165,7 +165,7 @@ type stillMembers struct {
 	still *atomic.Bool
 }
 
-func (r stillMembers) ChangeMembers(ctx context.Context, wanted replica.Members) error {
+func (r stillMembers) ChangeMembers(ctx context.Context, wanted consensus.Members) error {
 	if r.still.Load() && !slices.Equal(wanted.Voters, r.Status().Members) {
 		<-ctx.Done()
 		return ctx.Err()
@@ -180,7 +180,7 @@ func withStillMembers(t *testing.T, keepers int, still *atomic.Bool) (c *keepert
 		if published != nil {
 			config.Network = client.WithRoster(config.Network, published)
 		}
-		config.NewReplica = func(config replica.Config) (keeper.Replica, error) {
+		config.NewReplica = func(config consensus.Config) (keeper.Replica, error) {
 			runner, err := keeper.NewReplica(config)
 			return stillMembers{runner, still}, err
 		}

@@ -20,8 +20,8 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/peer"
-	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/evidence"
@@ -37,7 +37,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/keeper/uplink"
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/ledger/recall"
+	"kestrelgrid.example/assay/internal/legacy/recall"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
@@ -104,7 +104,7 @@ type Config struct {
 	// OnRoster, if set, is told of each later roster that this keeper is in, again until it returns nil.
 	OnRoster func(*pb.Roster) error
 	// NewReplica makes the replicated log; the function NewReplica if nil.
-	NewReplica func(replica.Config) (Replica, error)
+	NewReplica func(consensus.Config) (Replica, error)
 }
 
 // Keeper is one record keeper.
@@ -258,7 +258,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		return err
 	}
 	k.latest = latest.New(k.ID(), k.core)
-	k.replica, err = k.config.newReplica(replica.Config{
+	k.replica, err = k.config.newReplica(consensus.Config{
 		ID: k.ID(), Members: members.Named(k.ID(), k.config.Network, k.config.Keys), Log: data.Log, Machine: machine{k}, Data: k.config.Data,
 		Send: func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
 		Keys: replicaKeys{k}, ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,

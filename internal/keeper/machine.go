@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/keeper/evidence"
@@ -24,7 +24,7 @@ const maxUnarchived = 2
 // machine is the keeper as the replica sees it. It tells waiters what each entry changed.
 type machine struct{ *Keeper }
 
-func (m machine) Apply(entry replica.Entry) error {
+func (m machine) Apply(entry consensus.Entry) error {
 	if err := m.core.Apply(entry); err != nil {
 		return err
 	}

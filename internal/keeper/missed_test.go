@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
-	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/setup/keys"
@@ -72,9 +72,9 @@ func TestABadPieceKeepsOutNoKeeperThatKnowsNoneOfTheLiving(t *testing.T) {
 func TestAStrangersRosterCountsOnlyIfTheKeepersHaveDealtForIt(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	var settings atomic.Pointer[replica.Config]
+	var settings atomic.Pointer[consensus.Config]
 	c := keepertest.New(t, keepertest.Options{Keepers: 2, Configure: func(id uint64, config *keeper.Config) {
-		config.NewReplica = func(given replica.Config) (keeper.Replica, error) {
+		config.NewReplica = func(given consensus.Config) (keeper.Replica, error) {
 			if id == 1 {
 				settings.Store(&given)
 			}

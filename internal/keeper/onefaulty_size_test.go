@@ -13,7 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -81,7 +81,7 @@ func TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory(t *testing.T) {
 	growth := watchHeap(t.Context())
 	for nonce := range uint64(entries) {
 		head := get(proto.Marshal(&pb.Batch{Version: protocol.Version, Keeper: f.id, Nonce: nonce}))
-		unsigned := slices.Concat(head, bytes.Repeat(order, (replica.MaxProposal-len(head))/len(order)))
+		unsigned := slices.Concat(head, bytes.Repeat(order, (consensus.MaxProposal-len(head))/len(order)))
 		wanted := refusal{leader, sha256.Sum256(unsigned)}
 		f.propose(unsigned)
 		f.Until("the leader has refused it", func() bool {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -19,11 +19,11 @@ import (
 
 // slowMachine applies no more than capacity commands a second, and counts them.
 type slowMachine struct {
-	replica.Machine
+	consensus.Machine
 	commands *atomic.Int64
 }
 
-func (m slowMachine) Apply(entry replica.Entry) error {
+func (m slowMachine) Apply(entry consensus.Entry) error {
 	batch := new(pb.Batch)
 	get(0, proto.Unmarshal(entry.Data, batch))
 	m.commands.Add(int64(len(batch.GetCommands())))
@@ -89,7 +89,7 @@ func playOffers(b *testing.B, offers []offer) (sent, logged int64, applied []int
 	const hostsPerClient = 500
 	var commands, attempts atomic.Int64
 	c := keepertest.New(b, keepertest.Options{Hosts: len(offers), Configure: func(_ uint64, config *keeper.Config) {
-		config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
+		config.NewReplica = func(settings consensus.Config) (keeper.Replica, error) {
 			settings.Machine = slowMachine{settings.Machine, &commands}
 			return keeper.NewReplica(settings)
 		}

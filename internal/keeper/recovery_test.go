@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/host"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
@@ -19,11 +19,11 @@ import (
 
 // starvedMachine applies ten commands a second until fed is closed.
 type starvedMachine struct {
-	replica.Machine
+	consensus.Machine
 	fed *atomic.Pointer[chan struct{}]
 }
 
-func (m starvedMachine) Apply(entry replica.Entry) error {
+func (m starvedMachine) Apply(entry consensus.Entry) error {
 	if fed := m.fed.Load(); fed != nil {
 		select {
 		case <-*fed:
@@ -40,7 +40,7 @@ func TestTheEpochAfterAnOverloadLosesNoClaim(t *testing.T) {
 	const hosts, latecomers, hostsPerClient = 1400, 200, 50
 	var fed atomic.Pointer[chan struct{}]
 	c := keepertest.New(t, keepertest.Options{Hosts: hosts, Configure: func(_ uint64, config *keeper.Config) {
-		config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
+		config.NewReplica = func(settings consensus.Config) (keeper.Replica, error) {
 			settings.Machine = starvedMachine{settings.Machine, &fed}
 			return keeper.NewReplica(settings)
 		}

@@ -3,10 +3,11 @@ package keeper
 import (
 	"context"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
-	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/members"
+	"kestrelgrid.example/assay/internal/legacy/replica"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
@@ -22,13 +23,13 @@ type Replica interface {
 	Propose(data []byte) error
 	Barrier(ctx context.Context) error
 	Now() int64
-	Status() replica.Status
+	Status() consensus.Status
 	LeaderChanged() <-chan struct{}
 	Vouch(ctx context.Context, snapshot []byte) error
-	ChangeMembers(ctx context.Context, wanted replica.Members) error
+	ChangeMembers(ctx context.Context, wanted consensus.Members) error
 }
 
-func (c Config) newReplica(config replica.Config) (Replica, error) {
+func (c Config) newReplica(config consensus.Config) (Replica, error) {
 	if c.NewReplica != nil {
 		return c.NewReplica(config)
 	}
@@ -36,7 +37,7 @@ func (c Config) newReplica(config replica.Config) (Replica, error) {
 }
 
 // NewReplica returns the real Replica, on the engine that its log is for.
-func NewReplica(config replica.Config) (Replica, error) {
+func NewReplica(config consensus.Config) (Replica, error) {
 	if setup.SignsVotes(config.Log) {
 		return engine.NewRunner(config)
 	}
@@ -44,7 +45,7 @@ func NewReplica(config replica.Config) (Replica, error) {
 }
 
 // Members returns the log's members that follow from the entries applied so far.
-func (m machine) Members() replica.Members {
+func (m machine) Members() consensus.Members {
 	view := m.core.View()
 	return members.Wanted(view.Roster(), view.NextRoster())
 }

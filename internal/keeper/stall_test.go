@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -102,11 +102,11 @@ func wantSentAway(t *testing.T, c *keepertest.Cluster, id uint64) {
 
 // stuckMachine applies no entry while stuck is locked.
 type stuckMachine struct {
-	replica.Machine
+	consensus.Machine
 	stuck *sync.Mutex
 }
 
-func (m stuckMachine) Apply(entry replica.Entry) error {
+func (m stuckMachine) Apply(entry consensus.Entry) error {
 	m.stuck.Lock()
 	defer m.stuck.Unlock()
 	return m.Machine.Apply(entry)
@@ -120,7 +120,7 @@ func TestKeeperWhoseLedgerIsStuckRefusesEvenCallsThatWaitForIt(t *testing.T) {
 			t.Parallel()
 			var locks [4]sync.Mutex
 			c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
-				config.NewReplica = func(settings replica.Config) (keeper.Replica, error) {
+				config.NewReplica = func(settings consensus.Config) (keeper.Replica, error) {
 					settings.Machine = stuckMachine{settings.Machine, &locks[id]}
 					return keeper.NewReplica(settings)
 				}

@@ -10,7 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/legacy/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"

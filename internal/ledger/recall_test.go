@@ -13,7 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/ledger/recall"
+	"kestrelgrid.example/assay/internal/legacy/recall"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

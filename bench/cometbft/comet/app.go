@@ -8,7 +8,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 const (
@@ -96,10 +96,10 @@ func (l *Log) applyBlocks(ctx context.Context) error {
 
 func (l *Log) applyBlock(b block) error {
 	l.applied.Store(uint64(b.height) << positionBits)
-	entries := make([]func() replica.Entry, len(b.checks))
+	entries := make([]func() consensus.Entry, len(b.checks))
 	for position, c := range b.checks {
 		if c != nil && c.tx.format() == formatBatch {
-			entries[position] = l.readAhead(replica.Entry{Index: indexOf(b.height, position), Stamp: b.stamp, Data: c.tx.payload()})
+			entries[position] = l.readAhead(consensus.Entry{Index: indexOf(b.height, position), Stamp: b.stamp, Data: c.tx.payload()})
 		}
 	}
 	for position, c := range b.checks {
@@ -111,8 +111,8 @@ func (l *Log) applyBlock(b block) error {
 }
 
 // readAhead starts to read an entry on another core. Its result waits for that.
-func (l *Log) readAhead(entry replica.Entry) func() replica.Entry {
-	read := sync.OnceValue(func() replica.Entry {
+func (l *Log) readAhead(entry consensus.Entry) func() consensus.Entry {
+	read := sync.OnceValue(func() consensus.Entry {
 		if l.config.ReadAhead != nil {
 			entry.Read = l.config.ReadAhead(entry)
 		}
@@ -122,7 +122,7 @@ func (l *Log) readAhead(entry replica.Entry) func() replica.Entry {
 	return read
 }
 
-func (l *Log) apply(index uint64, c *check, entry func() replica.Entry) error {
+func (l *Log) apply(index uint64, c *check, entry func() consensus.Entry) error {
 	if c == nil {
 		return nil
 	}
@@ -139,7 +139,7 @@ func (l *Log) apply(index uint64, c *check, entry func() replica.Entry) error {
 	return l.deliver(entry())
 }
 
-func (l *Log) deliver(entry replica.Entry) error {
+func (l *Log) deliver(entry consensus.Entry) error {
 	if err := l.config.Machine.Apply(entry); err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // barriers makes quorum reads. CometBFT has none, so each round of them is a
@@ -28,7 +28,7 @@ type round struct {
 // Barrier returns once all that was decided before the call is applied here.
 func (l *Log) Barrier(ctx context.Context) error {
 	if l.Status().Leader == 0 {
-		return replica.ErrNoQuorum
+		return consensus.ErrNoQuorum
 	}
 	r := l.barriers.join()
 	select {
@@ -78,9 +78,9 @@ func (l *Log) runBarriers(ctx context.Context) error {
 			select {
 			case <-r.landed:
 			case <-ctx.Done():
-				r.err = replica.ErrStopped
+				r.err = consensus.ErrStopped
 			case <-time.After(stallAfter):
-				r.err = replica.ErrNoQuorum
+				r.err = consensus.ErrNoQuorum
 			}
 		}
 		close(r.done)

@@ -16,7 +16,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -29,9 +29,9 @@ const (
 	positionBits = 24
 )
 
-// Config is what a Log needs. Of replica.Config it uses ID, Members, Machine, ReadAhead and Logger.
+// Config is what a Log needs. Of consensus.Config it uses ID, Members, Machine, ReadAhead and Logger.
 type Config struct {
-	replica.Config
+	consensus.Config
 	Network *pb.Network
 	// Signer holds the keeper's signing key, which is also its validator key.
 	Signer protocol.Signer
@@ -105,7 +105,7 @@ func (l *Log) Propose(data []byte) error {
 	case l.proposals <- data:
 		return nil
 	default:
-		return replica.ErrOverloaded
+		return consensus.ErrOverloaded
 	}
 }
 
@@ -125,7 +125,7 @@ func (l *Log) submitProposals(ctx context.Context) error {
 
 func (l *Log) submit(t tx) error {
 	if <-l.opened; l.node == nil {
-		return replica.ErrStopped
+		return consensus.ErrStopped
 	}
 	l.verifier.own(t)
 	return l.node.Mempool().CheckTx(types.Tx(t), nil, mempool.TxInfo{})
@@ -136,29 +136,29 @@ func indexOf(height int64, position int) uint64 {
 }
 
 // entriesOf returns the entries of a block that has been applied.
-func (l *Log) entriesOf(b *types.Block) []replica.Entry {
-	var entries []replica.Entry
+func (l *Log) entriesOf(b *types.Block) []consensus.Entry {
+	var entries []consensus.Entry
 	for position, data := range b.Txs {
 		index := indexOf(b.Height, position)
 		t, err := parseTx(data)
 		if _, skipped := l.skipped.Load(index); !skipped && err == nil && t.format() == formatBatch {
-			entries = append(entries, replica.Entry{Index: index, Stamp: b.Time.UnixMilli(), Data: t.payload()})
+			entries = append(entries, consensus.Entry{Index: index, Stamp: b.Time.UnixMilli(), Data: t.payload()})
 		}
 	}
 	return entries
 }
 
 // Entries yields applied entries from the block store, from one index to another, inclusive.
-func (l *Log) Entries(from, to uint64) iter.Seq2[replica.Entry, error] {
-	return func(yield func(replica.Entry, error) bool) {
+func (l *Log) Entries(from, to uint64) iter.Seq2[consensus.Entry, error] {
+	return func(yield func(consensus.Entry, error) bool) {
 		if <-l.opened; l.node == nil {
-			yield(replica.Entry{}, replica.ErrStopped)
+			yield(consensus.Entry{}, consensus.ErrStopped)
 			return
 		}
 		for height := max(1, int64(from>>positionBits)); height <= int64(to>>positionBits); height++ {
 			b := l.node.BlockStore().LoadBlock(height)
 			if b == nil {
-				yield(replica.Entry{}, fmt.Errorf("the store has no block %d", height))
+				yield(consensus.Entry{}, fmt.Errorf("the store has no block %d", height))
 				return
 			}
 			for _, entry := range l.entriesOf(b) {
@@ -189,4 +189,4 @@ func (l *Log) LeaderChanged() <-chan struct{} { return nil }
 func (l *Log) Vouch(context.Context, []byte) error { return errors.ErrUnsupported }
 
 // ChangeMembers is refused, because the validators are those of the network file.
-func (l *Log) ChangeMembers(context.Context, replica.Members) error { return errors.ErrUnsupported }
+func (l *Log) ChangeMembers(context.Context, consensus.Members) error { return errors.ErrUnsupported }

@@ -14,7 +14,7 @@ import (
 
 	"github.com/cometbft/cometbft/mempool"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/lab/testnet/run"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -24,19 +24,19 @@ const patience = 2 * time.Minute
 
 // recorder is a machine that keeps its entries.
 type recorder struct {
-	replica.Machine
+	consensus.Machine
 	mu      sync.Mutex
-	entries []replica.Entry
+	entries []consensus.Entry
 }
 
-func (r *recorder) Apply(e replica.Entry) error {
+func (r *recorder) Apply(e consensus.Entry) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.entries = append(r.entries, e)
 	return nil
 }
 
-func (r *recorder) recorded() []replica.Entry {
+func (r *recorder) recorded() []consensus.Entry {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Clone(r.entries)
@@ -83,7 +83,7 @@ func startChain(t *testing.T) (chain []member) {
 	}
 	for id := range addresses {
 		chain = append(chain, start(t, Config{
-			Config:  replica.Config{ID: id, Logger: slog.New(slog.DiscardHandler)},
+			Config:  consensus.Config{ID: id, Logger: slog.New(slog.DiscardHandler)},
 			Network: testNetwork(), Signer: signerOf(id), Dir: t.TempDir(), Addresses: addresses,
 		}))
 	}
@@ -91,14 +91,14 @@ func startChain(t *testing.T) (chain []member) {
 }
 
 // read makes a quorum read as soon as the validator has a quorum.
-func (m member) read(t *testing.T) []replica.Entry {
+func (m member) read(t *testing.T) []consensus.Entry {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for retry := time.Tick(10 * time.Millisecond); ctx.Err() == nil; <-retry {
 		if err := m.Barrier(ctx); err == nil {
 			return m.recorded()
-		} else if !errors.Is(err, replica.ErrNoQuorum) {
+		} else if !errors.Is(err, consensus.ErrNoQuorum) {
 			t.Fatal(err)
 		}
 	}
@@ -126,7 +126,7 @@ func TestValidatorsApplyStoreAndReplayTheSameValidBatches(t *testing.T) {
 		m.post(t, signerOf(9), batchOf(t, m.config.ID, 2, claim()))
 	}
 	first := chain[0].read(t)
-	if !slices.EqualFunc(first, want, func(e replica.Entry, data []byte) bool { return bytes.Equal(e.Data, data) }) {
+	if !slices.EqualFunc(first, want, func(e consensus.Entry, data []byte) bool { return bytes.Equal(e.Data, data) }) {
 		t.Fatalf("applied %d entries, which are not the %d valid batches in order", len(first), len(want))
 	}
 	for _, m := range chain[1:] {
@@ -134,7 +134,7 @@ func TestValidatorsApplyStoreAndReplayTheSameValidBatches(t *testing.T) {
 			t.Errorf("validator %d applied other entries than validator %d", m.config.ID, chain[0].config.ID)
 		}
 	}
-	var stored []replica.Entry
+	var stored []consensus.Entry
 	for entry, err := range chain[0].Entries(first[0].Index+1, first[len(first)-1].Index) {
 		if err != nil {
 			t.Fatal(err)

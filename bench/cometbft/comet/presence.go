@@ -9,7 +9,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -53,9 +53,9 @@ func (p *presence) note(block *abci.RequestFinalizeBlock) {
 
 // Status describes the chain. It has no standing leader, so the live validator
 // with the lowest ID gets the title, which keepers and faults need.
-func (l *Log) Status() replica.Status {
+func (l *Log) Status() consensus.Status {
 	p, applied := l.presence, l.applied.Load()
-	s := replica.Status{ID: l.config.ID, Term: 1, Commit: applied, Applied: applied, Members: l.config.Members}
+	s := consensus.Status{ID: l.config.ID, Term: 1, Commit: applied, Applied: applied, Members: l.config.Members}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s.Live, s.Working = p.live, p.live

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -15,7 +15,7 @@ func (s *Service) Vouch(ctx context.Context, r *pb.VouchRequest) (*pb.VouchRespo
 		return nil, err
 	}
 	err := s.VouchForDisk(ctx, r.GetSnapshot())
-	if errors.Is(err, replica.ErrEmptyDisk) {
+	if errors.Is(err, consensus.ErrEmptyDisk) {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "%v", err)
 	}
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"iter"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -15,7 +15,7 @@ type Log struct {
 	Start *pb.Checkpoint
 	End   uint64
 	// Entries yields those from one index to another, inclusive.
-	Entries func(from, to uint64) iter.Seq2[replica.Entry, error]
+	Entries func(from, to uint64) iter.Seq2[consensus.Entry, error]
 }
 
 // Listed returns the backups that the record knows to exist, as a quorum has it. Another keeper's word alone adds none.

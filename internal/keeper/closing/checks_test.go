@@ -5,7 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/legacy/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/load"

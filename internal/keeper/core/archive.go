@@ -6,14 +6,14 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // Log is the part of the replica that archiving needs.
 type Log interface {
-	Entries(from, to uint64) iter.Seq2[replica.Entry, error]
+	Entries(from, to uint64) iter.Seq2[consensus.Entry, error]
 	Compact(index uint64, snapshot []byte) error
 }
 

@@ -14,11 +14,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/legacy/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
@@ -64,7 +64,7 @@ type Config struct {
 
 // Moment is what the replica and the clocks say at one moment.
 type Moment struct {
-	replica.Status
+	consensus.Status
 	// Now is monotonic time since any fixed moment before the start.
 	Now time.Duration
 	// Record is the best estimate of record time, in Unix milliseconds.
@@ -155,7 +155,7 @@ func (c *Core) publish(change func(*state)) {
 
 // ReadAhead does the part of Apply that need not wait for earlier entries, and returns the entry's Read.
 // Many entries are read at once, so one that takes much memory is left to Apply.
-func (c *Core) ReadAhead(committed replica.Entry) any {
+func (c *Core) ReadAhead(committed consensus.Entry) any {
 	const room = bounded.Entry / 4
 	if room.Check(committed.Data, (*pb.Batch)(nil)) != nil {
 		return nil
@@ -165,7 +165,7 @@ func (c *Core) ReadAhead(committed replica.Entry) any {
 
 // Apply takes the next committed entry, and answers the commands in it that
 // were submitted here. After an error the keeper must halt.
-func (c *Core) Apply(committed replica.Entry) error {
+func (c *Core) Apply(committed consensus.Entry) error {
 	entry, ok := committed.Read.(*ledger.Reading)
 	if !ok {
 		entry = c.View().Read(decodeEntry(committed))
@@ -214,7 +214,7 @@ func (c *Core) Apply(committed replica.Entry) error {
 // that failed, so whatever was read before a call that returns true must not be served.
 func (c *Core) Broken() bool { return c.broken.Load() }
 
-func decodeEntry(committed replica.Entry) *pb.Entry {
+func decodeEntry(committed consensus.Entry) *pb.Entry {
 	return ledger.DecodeEntry(committed.Index, committed.Stamp, committed.Data)
 }
 

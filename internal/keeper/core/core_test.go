@@ -11,7 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -62,10 +62,10 @@ func newRecord(tb testing.TB) *record {
 	return r
 }
 
-func (r *record) Entries(from, to uint64) iter.Seq2[replica.Entry, error] {
-	return func(yield func(replica.Entry, error) bool) {
+func (r *record) Entries(from, to uint64) iter.Seq2[consensus.Entry, error] {
+	return func(yield func(consensus.Entry, error) bool) {
 		for _, e := range r.entries {
-			if e.GetIndex() >= from && e.GetIndex() <= to && !yield(replica.Entry{Index: e.GetIndex(), Stamp: e.GetStamp(), Data: get(proto.Marshal(e.GetBatch()))}, nil) {
+			if e.GetIndex() >= from && e.GetIndex() <= to && !yield(consensus.Entry{Index: e.GetIndex(), Stamp: e.GetStamp(), Data: get(proto.Marshal(e.GetBatch()))}, nil) {
 				return
 			}
 		}
@@ -127,7 +127,7 @@ func (r *record) gather(k keeper) {
 }
 
 // replay applies the whole record, and calls after with each entry.
-func (r *record) replay(c keeper, after func(replica.Entry)) keeper {
+func (r *record) replay(c keeper, after func(consensus.Entry)) keeper {
 	for entry, err := range r.Entries(0, 1<<63) {
 		get(0, c.Apply(get(entry, err)))
 		if after != nil {
@@ -218,8 +218,8 @@ func TestSnapshotWithoutItsArchiveIsRestoredAndItsEpochIsDamage(t *testing.T) {
 func TestSeedShareIsProposedOnlyAfterTheSealAndOnlyWhenCaughtUp(t *testing.T) {
 	r := newRecord(t)
 	for _, recovering := range []bool{false, true} {
-		c, view, seeds := r.newCore(memdisk.New()), core.Moment{Status: replica.Status{Leader: 2, Recovering: recovering}}, 0
-		r.replay(c, func(replica.Entry) {
+		c, view, seeds := r.newCore(memdisk.New()), core.Moment{Status: consensus.Status{Leader: 2, Recovering: recovering}}, 0
+		r.replay(c, func(consensus.Entry) {
 			view.Now += 1 << 40 // so that an earlier share, which this log never takes, is given up
 			phase := get(c.Epoch(0)).Summary().GetPhase()
 			for range 2 {
@@ -256,11 +256,11 @@ func FuzzLog(f *testing.F) {
 		for entry, err := range r.Entries(0, next.GetIndex()-1) {
 			get(0, c.Apply(get(entry, err)))
 		}
-		get(0, c.Apply(replica.Entry{Index: next.GetIndex(), Stamp: next.GetStamp(), Data: data}))
+		get(0, c.Apply(consensus.Entry{Index: next.GetIndex(), Stamp: next.GetStamp(), Data: data}))
 		if batch := ledger.DecodeEntry(0, 0, data).GetBatch(); batch != nil {
 			batch.Keeper = min(batch.GetKeeper(), protocol.MaxKeepers)
 			get(0, ledgertest.SignBatch(r.net.Operator.Network, r.start.GetRoster(), batch))
-			get(0, c.Apply(replica.Entry{Index: next.GetIndex() + 1, Stamp: next.GetStamp(), Data: get(proto.Marshal(batch))}))
+			get(0, c.Apply(consensus.Entry{Index: next.GetIndex() + 1, Stamp: next.GetStamp(), Data: get(proto.Marshal(batch))}))
 		}
 		restoreErr := c.Restore(r.settled.After().GetIndex(), data)
 		if got, err := core.DecodeSnapshot(data); restoreErr == nil && (err != nil || got.GetEpoch() != c.LastArchived().GetEpoch()) {
@@ -329,7 +329,7 @@ func TestAnOpeningIsProposedOnlyOnceAMajorityHasItsProof(t *testing.T) {
 	opening := get(ledger.NewVerifier(r.net.Network).Verify(host.OpeningCommand()))
 	k.Submit(opening, func(ledger.Result) {})
 	proposed := func() (found bool) {
-		get(k.Step(core.Moment{Status: replica.Status{Leader: 2}, Now: time.Second}, func(data []byte) error {
+		get(k.Step(core.Moment{Status: consensus.Status{Leader: 2}, Now: time.Second}, func(data []byte) error {
 			found = found || bytes.Contains(data, opening.Command().GetOpening().GetProofDigest())
 			if bytes.Contains(data, opening.Proof()) {
 				t.Error("the proof is in the log")

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
@@ -17,7 +17,7 @@ type five struct {
 	moments [5]core.Moment
 	// A keeper that is stuck applies nothing.
 	stuck [5]bool
-	log   []replica.Entry
+	log   []consensus.Entry
 	net   *ledgertest.Net
 }
 
@@ -67,7 +67,7 @@ func (f *five) run(length time.Duration) {
 			clear(k.sent)
 			get(0, k.proofs.Write())
 			get(k.Step(*now, func(data []byte) error {
-				f.log = append(f.log, replica.Entry{Index: uint64(len(f.log) + 1), Stamp: now.Record, Data: data})
+				f.log = append(f.log, consensus.Entry{Index: uint64(len(f.log) + 1), Stamp: now.Record, Data: data})
 				return nil
 			}))
 		}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -17,7 +17,7 @@ import (
 type rig struct {
 	keeper
 	now        core.Moment
-	log        []replica.Entry
+	log        []consensus.Entry
 	delay      time.Duration
 	proofsHang bool
 	// The log drops each batch that holds censored, if that is set.
@@ -56,7 +56,7 @@ func (r *rig) step() {
 		if r.censored != nil && bytes.Contains(data, r.censored) {
 			return nil
 		}
-		r.log = append(r.log, replica.Entry{Index: uint64(len(r.log) + 1), Stamp: r.now.Record, Data: data})
+		r.log = append(r.log, consensus.Entry{Index: uint64(len(r.log) + 1), Stamp: r.now.Record, Data: data})
 		return nil
 	}))
 }

@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -31,7 +31,7 @@ type sealing struct {
 	now    int64
 	// The log commits each entry after delayMs.
 	delayMs     int64
-	waiting     []replica.Entry
+	waiting     []consensus.Entry
 	index       uint64
 	loggedNotes int
 }
@@ -60,7 +60,7 @@ func newSealing(t *testing.T, keepers, hosts int, rules uint32) *sealing {
 	}
 	for _, e := range entries {
 		if e.GetIndex() > start.GetIndex() {
-			s.apply(replica.Entry{Index: e.GetIndex(), Stamp: e.GetStamp(), Data: get(proto.Marshal(e.GetBatch()))})
+			s.apply(consensus.Entry{Index: e.GetIndex(), Stamp: e.GetStamp(), Data: get(proto.Marshal(e.GetBatch()))})
 		}
 	}
 	return s
@@ -72,7 +72,7 @@ func (s *sealing) claim(host int, score uint64) *pb.Claim {
 }
 
 // apply has one keeper check an entry's signatures for all.
-func (s *sealing) apply(e replica.Entry) {
+func (s *sealing) apply(e consensus.Entry) {
 	for i, k := range s.keepers {
 		if i > 0 {
 			e.Read = k.View().ReadUnchecked(ledger.DecodeEntry(e.Index, e.Stamp, e.Data))
@@ -96,7 +96,7 @@ func (s *sealing) step() {
 		s.apply(s.waiting[0])
 		s.waiting = s.waiting[1:]
 	}
-	now := core.Moment{Status: replica.Status{Leader: 99}, Now: time.Duration(s.now) * time.Millisecond, Record: s.now}
+	now := core.Moment{Status: consensus.Status{Leader: 99}, Now: time.Duration(s.now) * time.Millisecond, Record: s.now}
 	now.Commit = s.index - uint64(len(s.waiting))
 	now.Applied = now.Commit
 	for i, k := range s.keepers {
@@ -109,7 +109,7 @@ func (s *sealing) step() {
 
 func (s *sealing) propose(data []byte) error {
 	s.index++
-	s.waiting = append(s.waiting, replica.Entry{Index: s.index, Stamp: s.now, Data: data})
+	s.waiting = append(s.waiting, consensus.Entry{Index: s.index, Stamp: s.now, Data: data})
 	for _, command := range ledger.DecodeEntry(0, 0, data).GetBatch().GetCommands() {
 		s.loggedNotes += len(command.GetNotes().GetClaims())
 	}

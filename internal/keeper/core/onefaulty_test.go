@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -48,17 +48,17 @@ func TestASkippedBatchIsAnsweredAtOnceButADamagedCopyIsNot(t *testing.T) {
 	var answers []bool
 	k.SubmitOwn(new(pb.Command), func(isLogged bool) { answers = append(answers, isLogged) })
 	var proposal []byte
-	get(k.Step(core.Moment{Status: replica.Status{Leader: 2}, Now: time.Second}, func(data []byte) error {
+	get(k.Step(core.Moment{Status: consensus.Status{Leader: 2}, Now: time.Second}, func(data []byte) error {
 		proposal = data
 		return nil
 	}))
 	damaged := bytes.Clone(proposal)
 	damaged[len(damaged)-1] ^= 1
-	get(0, k.Apply(replica.Entry{Index: 1, Stamp: 1, Data: damaged}))
+	get(0, k.Apply(consensus.Entry{Index: 1, Stamp: 1, Data: damaged}))
 	if len(answers) > 0 {
 		t.Fatal("a damaged copy was taken for the batch")
 	}
-	get(0, k.Apply(replica.Entry{Index: 2, Stamp: 1, Data: proposal}))
+	get(0, k.Apply(consensus.Entry{Index: 2, Stamp: 1, Data: proposal}))
 	if skips := *k.skips; !slices.Equal(answers, []bool{false}) || len(skips) != 2 || skips[0].Faulty != 0 || skips[1].Faulty != 1 {
 		t.Errorf("the answers are %v, and the skips %v", answers, skips)
 	}
@@ -66,8 +66,8 @@ func TestASkippedBatchIsAnsweredAtOnceButADamagedCopyIsNot(t *testing.T) {
 
 func TestOneFaultyKeepersHeavyEntriesAreDecodedOneAtATime(t *testing.T) {
 	k := newRecord(t).newCore(memdisk.New())
-	entryOf := func(command *pb.Command, count int) replica.Entry {
-		return replica.Entry{Index: 2, Data: get(proto.Marshal(&pb.Batch{Version: protocol.Version, Commands: slices.Repeat([]*pb.Command{command}, count)}))}
+	entryOf := func(command *pb.Command, count int) consensus.Entry {
+		return consensus.Entry{Index: 2, Data: get(proto.Marshal(&pb.Batch{Version: protocol.Version, Commands: slices.Repeat([]*pb.Command{command}, count)}))}
 	}
 	heavy := entryOf(&pb.Command{Kind: &pb.Command_Order{Order: new(pb.Order)}}, 20_000)
 	get(0, ledger.CheckProposal(heavy.Data))

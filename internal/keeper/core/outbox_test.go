@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -37,7 +37,7 @@ func (s *sender) submit(command *pb.Command) {
 // accepted, and that a refusal is passed on.
 func (s *sender) expect(want int, now time.Duration, term uint64) (batches []*pb.Batch) {
 	s.t.Helper()
-	_, err := s.flush(Moment{Status: replica.Status{Leader: min(term, 1), Term: term, Commit: s.commit, Applied: s.applied}, Now: now}, longestRoundGap, func(data []byte) error {
+	_, err := s.flush(Moment{Status: consensus.Status{Leader: min(term, 1), Term: term, Commit: s.commit, Applied: s.applied}, Now: now}, longestRoundGap, func(data []byte) error {
 		if s.refusal != nil {
 			return s.refusal
 		}
@@ -125,7 +125,7 @@ func TestBatchIsProposedUntilAppliedAndAnsweredOnce(t *testing.T) {
 	s := newSender(t)
 	s.submit(aBallot)
 	s.expect(0, 0, 0)
-	s.refusal = replica.ErrOverloaded
+	s.refusal = consensus.ErrOverloaded
 	s.expect(0, 1, 1)
 	s.refusal = nil
 	s.expect(1, 2, 1)

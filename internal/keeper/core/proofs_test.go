@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -27,7 +27,7 @@ func sealedClaim(t *testing.T) (net *ledgertest.Net, k keeper, catchUp func() *p
 	catchUp = func() *pb.Entry {
 		for _, e := range entries {
 			if e.GetIndex() > r.start.GetIndex() {
-				get(0, k.Apply(replica.Entry{Index: e.GetIndex(), Stamp: e.GetStamp(), Data: get(proto.Marshal(e.GetBatch()))}))
+				get(0, k.Apply(consensus.Entry{Index: e.GetIndex(), Stamp: e.GetStamp(), Data: get(proto.Marshal(e.GetBatch()))}))
 			}
 		}
 		last := entries[len(entries)-1]
@@ -43,7 +43,7 @@ func sealedClaim(t *testing.T) (net *ledgertest.Net, k keeper, catchUp func() *p
 func TestAnOpeningThatIsLoggedWhileItWaitsForThinLinksIsNeverSent(t *testing.T) {
 	net, k, catchUp := sealedClaim(t)
 	step := func(now time.Duration) {
-		get(k.Step(core.Moment{Status: replica.Status{Leader: 2}, Now: now}, func([]byte) error { return nil }))
+		get(k.Step(core.Moment{Status: consensus.Status{Leader: 2}, Now: now}, func([]byte) error { return nil }))
 	}
 	// No keeper answers its probe, and two say that a message is arriving slowly.
 	for now := time.Second; now < 2*time.Second; now += core.MaxPause {
@@ -80,7 +80,7 @@ func TestAnOpeningThatIsLoggedAfterAChangeOfKeepersIsSavedAgain(t *testing.T) {
 	// exchange lets every other keeper store and acknowledge what it is sent.
 	exchange := func() {
 		for range 3 {
-			get(k.Step(core.Moment{Status: replica.Status{Leader: 2}, Now: time.Second}, func(data []byte) error {
+			get(k.Step(core.Moment{Status: consensus.Status{Leader: 2}, Now: time.Second}, func(data []byte) error {
 				if bytes.Contains(data, opening.Command().GetOpening().GetProofDigest()) {
 					proposal = data
 				}
@@ -96,7 +96,7 @@ func TestAnOpeningThatIsLoggedAfterAChangeOfKeepersIsSavedAgain(t *testing.T) {
 	fewer := len(k.View().Roster().GetKeepers()) - 1
 	get(0, net.Order(&pb.Order{Id: "fewer", Roster: ledgertest.Roster(2, fewer)}).Err)
 	change := catchUp()
-	get(0, k.Apply(replica.Entry{Index: change.GetIndex() + 1, Stamp: change.GetStamp(), Data: proposal}))
+	get(0, k.Apply(consensus.Entry{Index: change.GetIndex() + 1, Stamp: change.GetStamp(), Data: proposal}))
 	if len(results) > 0 {
 		t.Fatalf("it was answered before the new keepers had its proof: %v", results)
 	}

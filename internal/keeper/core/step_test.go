@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -16,7 +16,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-var leading = core.Moment{Status: replica.Status{Leader: 1, Term: 1, Live: []uint64{1}, Working: []uint64{1}}}
+var leading = core.Moment{Status: consensus.Status{Leader: 1, Term: 1, Live: []uint64{1}, Working: []uint64{1}}}
 
 // newSoleKeeper returns the one keeper of a network. Each share that it signs passes through tamper.
 func newSoleKeeper(params *pb.Params, tamper func(partial []byte)) keeper {
@@ -46,7 +46,7 @@ func TestAShareThatReachesTheLogDamagedIsReportedAndSentAgain(t *testing.T) {
 		view.Now += time.Second
 		_, err := c.Step(view, func(data []byte) error {
 			index++
-			return c.Apply(replica.Entry{Index: index, Stamp: 1, Data: data})
+			return c.Apply(consensus.Entry{Index: index, Stamp: 1, Data: data})
 		})
 		if errors.Is(err, core.ErrShareRejected) {
 			reports++

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/legacy/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"

@@ -5,7 +5,7 @@ import (
 	"io/fs"
 	"iter"
 
-	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/legacy/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"

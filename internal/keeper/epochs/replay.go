@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/ledger/rules2"
+	"kestrelgrid.example/assay/internal/legacy/rules2"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"

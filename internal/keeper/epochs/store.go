@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/legacy/rules4"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/bounded"

@@ -10,7 +10,7 @@ import (
 	"log/slog"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -20,7 +20,7 @@ import (
 
 // Replica is the part of the replicated log that a keeper's health depends on.
 type Replica interface {
-	Status() replica.Status
+	Status() consensus.Status
 	Now() int64
 	LeaderChanged() <-chan struct{}
 	Barrier(ctx context.Context) error
@@ -108,7 +108,7 @@ func (m *Monitor) UpToDate() bool {
 }
 
 // waiting says what is amiss, if anything. A keeper that has been removed hears nobody, and that is no fault.
-func (m *Monitor) waiting(status replica.Status) string {
+func (m *Monitor) waiting(status consensus.Status) string {
 	if last := m.latest.State(); last.Removed && status.Leader == 0 {
 		return fmt.Sprintf("this keeper has been removed; the keepers are now %v", setup.IDs(last.Roster.GetKeepers()))
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/health/healthtest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -30,11 +30,11 @@ func TestClientsWaitOutOnlyAnElectionThatIsShortAndCanSucceed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			watch(t, func(t *testing.T, k *healthtest.Keeper) {
-				k.Set(replica.Status{Live: c.live}, c.lasts)
+				k.Set(consensus.Status{Live: c.live}, c.lasts)
 				if _, err := k.Health.ViewInService(); (err == nil) != c.serves || k.Health.Check() == nil {
 					t.Errorf("with no leader, a host is told %v, and /readyz %v", err, k.Health.Check())
 				}
-				k.Set(replica.Status{Leader: 3, Live: all}, time.Second)
+				k.Set(consensus.Status{Leader: 3, Live: all}, time.Second)
 				if err := k.Health.Check(); err != nil {
 					t.Errorf("with a new leader: %v", err)
 				}
@@ -47,7 +47,7 @@ func TestClientsAreToldToWaitLongerAsAnOutageLasts(t *testing.T) {
 	watch(t, func(t *testing.T, k *healthtest.Keeper) {
 		var waits []int64
 		for _, lasts := range []time.Duration{300 * time.Millisecond, time.Second, time.Hour} {
-			k.Set(replica.Status{}, lasts)
+			k.Set(consensus.Status{}, lasts)
 			refusal, _ := errors.AsType[*pb.Refusal](k.Health.Unavailable())
 			waits = append(waits, refusal.GetRetryAfterMs())
 		}
@@ -59,7 +59,7 @@ func TestClientsAreToldToWaitLongerAsAnOutageLasts(t *testing.T) {
 
 func TestAReadOfAHungDiskIsRefusedOnceTheKeeperLags(t *testing.T) {
 	watch(t, func(t *testing.T, k *healthtest.Keeper) {
-		k.Set(replica.Status{Leader: 2, Live: all, Lagging: true}, 0)
+		k.Set(consensus.Status{Leader: 2, Live: all, Lagging: true}, 0)
 		_, err := health.UnlessLagging(k.Health, func() (struct{}, error) { return <-t.Context().Done(), nil })
 		if pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || k.Health.Check() == nil {
 			t.Errorf("the read gives %v, and /readyz %v", err, k.Health.Check())

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/protocol"
@@ -58,7 +58,7 @@ func (m *Monitor) enterService(ctx context.Context) {
 // WatchLag takes the keeper out of service while it lags. It may still hear the leader,
 // and would otherwise keep its hosts waiting on an old state until they had missed the seal.
 func (m *Monitor) WatchLag(ctx context.Context) error {
-	for wake.Tick(ctx, replica.TickInterval, nil) {
+	for wake.Tick(ctx, consensus.TickInterval, nil) {
 		status := m.replica.Status()
 		switch {
 		case status.Lagging:

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
-	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -187,7 +187,7 @@ func (c *Cluster) Config(id uint64) keeper.Config {
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
 	}
 	if c.options.SignedVotes { // an empty disk does not say which engine is to fill it
-		config.NewReplica = func(settings replica.Config) (keeper.Replica, error) { return engine.NewRunner(settings) }
+		config.NewReplica = func(settings consensus.Config) (keeper.Replica, error) { return engine.NewRunner(settings) }
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(id, &config)

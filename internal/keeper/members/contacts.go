@@ -18,8 +18,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/peer"
-	"kestrelgrid.example/assay/internal/consensus/replica"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/setup"
@@ -42,9 +42,9 @@ const (
 
 // Replica is the part of the replicated log that knows and changes its members.
 type Replica interface {
-	Status() replica.Status
+	Status() consensus.Status
 	Barrier(ctx context.Context) error
-	ChangeMembers(ctx context.Context, wanted replica.Members) error
+	ChangeMembers(ctx context.Context, wanted consensus.Members) error
 	Vouch(ctx context.Context, snapshot []byte) error
 }
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -20,8 +20,8 @@ const (
 
 // Wanted returns the log's members that follow from the ledger: the roster in force
 // votes, and a keeper for which the next roster waits is being filled.
-func Wanted(inForce, next *pb.Roster) replica.Members {
-	return replica.Members{
+func Wanted(inForce, next *pb.Roster) consensus.Members {
+	return consensus.Members{
 		Voters:  setup.IDs(inForce.GetKeepers()),
 		Joining: setup.IDs(protocol.KeepersNotIn(next.GetKeepers(), inForce.GetKeepers())),
 	}
@@ -76,7 +76,7 @@ func (g *Group) handOverProofs(ctx context.Context) error {
 	}
 }
 
-func (g *Group) changeMembers(ctx context.Context, wanted replica.Members) {
+func (g *Group) changeMembers(ctx context.Context, wanted consensus.Members) {
 	attempt, cancel := context.WithTimeout(ctx, changeAttempt)
 	defer cancel()
 	switch err := g.Replica.ChangeMembers(attempt, wanted); {

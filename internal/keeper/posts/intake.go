@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
@@ -111,7 +111,7 @@ func (s *Intake) Run(ctx context.Context) error {
 	for range runtime.GOMAXPROCS(0)/2 + 1 {
 		workers.Go(func() { s.queue.Work(ctx, verifyBatch, s.take) })
 	}
-	for wake.Tick(ctx, replica.TickInterval, nil) {
+	for wake.Tick(ctx, consensus.TickInterval, nil) {
 		s.PutKnownHostsFirst()
 	}
 	workers.Wait()

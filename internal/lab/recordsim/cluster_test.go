@@ -10,8 +10,8 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
-	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
 	"kestrelgrid.example/assay/internal/consensus/voting"
+	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus/engine"
-	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
 	"kestrelgrid.example/assay/internal/consensus/voting"
+	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 )
 
 func (l *liar) sign(g *generation, s voting.Statement) voting.Vote {

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus/engine"
-	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
 	"kestrelgrid.example/assay/internal/consensus/voting"
+	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 )
 
 // Each of these sets up the one situation in which a rule matters, where random schedules seldom get.

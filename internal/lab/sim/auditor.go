@@ -7,9 +7,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/legacy/replica"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -36,7 +37,7 @@ type auditor struct {
 }
 
 type logged struct {
-	replica.Entry
+	consensus.Entry
 	previous uint64
 	// sound is set unless the rules skip it.
 	sound bool
@@ -86,7 +87,7 @@ func (a *auditor) checkHeartbeat(p *process, h *pb.Heartbeat) {
 }
 
 // applying checks that all keepers apply the same entries in the same order.
-func (a *auditor) applying(p *process, e replica.Entry) {
+func (a *auditor) applying(p *process, e consensus.Entry) {
 	if e.Index > a.last {
 		a.checkDurable(p, e.Index)
 		a.extend(e)
@@ -123,7 +124,7 @@ func (a *auditor) checkDurable(p *process, index uint64) {
 	}
 }
 
-func (a *auditor) extend(e replica.Entry) {
+func (a *auditor) extend(e consensus.Entry) {
 	entry, forged := ledger.DecodeEntry(e.Index, e.Stamp, e.Data), a.forgeries[string(e.Data)] || a.wasFlipped(e.Data)
 	if !forged {
 		a.checkStamp(entry)

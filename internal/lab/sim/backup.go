@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -129,7 +129,7 @@ func (b *sharedBackup) feed(p *process) {
 // check holds the backup to the one true log, up to the entry on which keepers would confirm a payout.
 func (b *sharedBackup) check() {
 	reached := b.start.GetIndex()
-	err := backup.LogIn(b.disk, b.w.id).Read(context.Background(), b.start, func(e replica.Entry) error {
+	err := backup.LogIn(b.disk, b.w.id).Read(context.Background(), b.start, func(e consensus.Entry) error {
 		if first := b.w.auditor.entries[e.Index]; first.previous != reached || first.Stamp != e.Stamp || !bytes.Equal(first.Data, e.Data) {
 			b.w.fail("P7", "the backup has an entry %d, after entry %d, that is not in the log", e.Index, reached)
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // fieldBytes at each end of a message hold most of its fields. A proposal's payload lies between.
@@ -61,7 +61,7 @@ func (a *auditor) wasFlipped(proposal []byte) bool {
 }
 
 // checkAccused fails if a keeper names any as faulty, since none here signs two histories, or deposes one while all follow the log's protocol.
-func (w *world) checkAccused(p *process, s replica.Status) {
+func (w *world) checkAccused(p *process, s consensus.Status) {
 	if len(s.Faulty) > 0 {
 		w.fail("P11", "keeper %d says that keepers %v have signed two histories", p.id, s.Faulty)
 	}

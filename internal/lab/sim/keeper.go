@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
-	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/legacy/replica"
+	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"

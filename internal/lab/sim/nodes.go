@@ -6,7 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/legacy/replica"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
 

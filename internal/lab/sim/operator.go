@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -194,7 +194,7 @@ func (w *world) advanceChange(p *process) {
 		return
 	}
 	voters := setup.IDs(p.core.View().Roster().GetKeepers())
-	if reached, err := p.node.ChangeMembers(replica.Members{Voters: voters}); err != nil {
+	if reached, err := p.node.ChangeMembers(consensus.Members{Voters: voters}); err != nil {
 		w.fail("progress", "keeper %d refused the change of keepers: %v", p.id, err)
 	} else if !reached {
 		return

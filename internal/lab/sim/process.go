@@ -6,7 +6,7 @@ import (
 	"iter"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -112,7 +112,7 @@ func (p *process) tick() {
 	p.node.Tick()
 	p.step()
 	p.storeProofsSoon()
-	p.later(replica.TickInterval, p.tick)
+	p.later(consensus.TickInterval, p.tick)
 }
 
 func (p *process) persist() {
@@ -236,7 +236,7 @@ func (p *process) post(command ledger.Verified, done func(ledger.Result)) {
 
 // Apply, Restore, Members and Prepare make a process the replica's Machine.
 
-func (p *process) Apply(e replica.Entry) error {
+func (p *process) Apply(e consensus.Entry) error {
 	p.w.auditor.applying(p, e)
 	p.applied = e.Index
 	// Signatures would take most of a schedule's time. Under the first roster, the auditor's check of a sound entry stands for all.
@@ -252,7 +252,7 @@ func (p *process) Restore(index uint64, snapshot []byte) error {
 	return p.core.Restore(index, snapshot)
 }
 
-func (p *process) Members() replica.Members {
+func (p *process) Members() consensus.Members {
 	return members.Wanted(p.core.View().Roster(), p.core.View().NextRoster())
 }
 
@@ -282,7 +282,7 @@ func (p *process) Prepare(ctx context.Context, from uint64, snapshot []byte) err
 
 // Entries and Compact make a process the core's Log.
 
-func (p *process) Entries(from, to uint64) iter.Seq2[replica.Entry, error] {
+func (p *process) Entries(from, to uint64) iter.Seq2[consensus.Entry, error] {
 	return p.node.entries(p.log, from, to)
 }
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper"
-	"kestrelgrid.example/assay/internal/ledger/recall"
+	"kestrelgrid.example/assay/internal/legacy/recall"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/support/testmode"

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/legacy/rules4"
 	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"

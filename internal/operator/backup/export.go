@@ -7,7 +7,7 @@ import (
 	"iter"
 	"os"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -78,7 +78,7 @@ func (b *Backup) settleInLog(ctx context.Context, number uint64) (settled ledger
 		return nil, nil, err
 	}
 	last, skipped := b.Epoch, map[uint64]bool{}
-	err = b.log.Read(ctx, start, func(e replica.Entry) error {
+	err = b.log.Read(ctx, start, func(e consensus.Entry) error {
 		applied, err := replay(replayed, e)
 		if applied.Skipped != nil {
 			skipped[e.Index] = true
@@ -103,7 +103,7 @@ func (b *Backup) settleInLog(ctx context.Context, number uint64) (settled ledger
 // between yields the entries that lead from one checkpoint to another, less those whose indexes are to be skipped.
 func (l *Log) between(ctx context.Context, before, after *pb.Checkpoint, skip map[uint64]bool) iter.Seq2[*pb.Entry, error] {
 	return yieldAll(func(send func(*pb.Entry) error) error {
-		err := l.Read(ctx, before, func(e replica.Entry) error {
+		err := l.Read(ctx, before, func(e consensus.Entry) error {
 			if skip[e.Index] {
 				return nil
 			}

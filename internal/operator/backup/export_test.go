@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -21,7 +21,7 @@ func TestAnEpochThatIsOnlyInTheLogHasTheSameExport(t *testing.T) {
 	want := get(exportOf(t, whole, 1, false))
 	for _, item := range want {
 		if e := item.GetEntry(); e != nil {
-			logged.entries = append(logged.entries, replica.Entry{Index: e.GetIndex(), Stamp: e.GetStamp(), Data: get(proto.Marshal(e.GetBatch()))})
+			logged.entries = append(logged.entries, consensus.Entry{Index: e.GetIndex(), Stamp: e.GetStamp(), Data: get(proto.Marshal(e.GetBatch()))})
 		}
 	}
 	b := get(OpenOrCreate(t.TempDir(), "", m.Network, m.Genesis))

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -66,7 +66,7 @@ func (l *Log) checkLeadsTo(ctx context.Context, before, later *pb.Checkpoint) er
 	stamps := map[uint64]int64{word.GetIndex(): word.GetStamp(), later.GetIndex(): later.GetStamp()}
 	carriedOut := protocol.OrderKeys(later.GetOrders())
 	var doubt error
-	err = l.Read(ctx, before, func(e replica.Entry) error {
+	err = l.Read(ctx, before, func(e consensus.Entry) error {
 		for _, c := range ordersIn(e) {
 			if o := c.GetOrder(); o == nil || !carriedOut[protocol.KeyOfOrder(o)] {
 				doubt = fmt.Errorf("nothing shows that the keeper's history has %q, which the backup has in entry %d", describeOrder(c), e.Index)

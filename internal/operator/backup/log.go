@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -62,7 +62,7 @@ func (l *Log) appendOrConfirm(ctx context.Context, start *pb.Checkpoint, log bac
 }
 
 // Read passes on each entry after a checkpoint. It fails if one is damaged or missing.
-func (l *Log) Read(ctx context.Context, start *pb.Checkpoint, take func(replica.Entry) error) error {
+func (l *Log) Read(ctx context.Context, start *pb.Checkpoint, take func(consensus.Entry) error) error {
 	_, err := l.walk(ctx, markAt(start), func(at link) (mark, error) {
 		p, err := l.readFrom(ctx, at)
 		if err != nil {

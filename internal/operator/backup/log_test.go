@@ -14,7 +14,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/operator"
@@ -26,20 +26,20 @@ import (
 )
 
 // history is a made-up log. Like Raft's, it has no entry at some indexes.
-type history []replica.Entry
+type history []consensus.Entry
 
 func newHistory(rng *rand.Rand, entries int) (h history) {
 	var index uint64
 	for i := range entries {
 		index += 1 + rng.Uint64N(2)
-		h = append(h, replica.Entry{Index: index, Stamp: int64(i), Data: fmt.Append(nil, rng.Uint64())})
+		h = append(h, consensus.Entry{Index: index, Stamp: int64(i), Data: fmt.Append(nil, rng.Uint64())})
 	}
 	return h
 }
 
 func (h history) log() backups.Log {
-	return backups.Log{End: h[len(h)-1].Index, Entries: func(from, to uint64) iter.Seq2[replica.Entry, error] {
-		return func(yield func(replica.Entry, error) bool) {
+	return backups.Log{End: h[len(h)-1].Index, Entries: func(from, to uint64) iter.Seq2[consensus.Entry, error] {
+		return func(yield func(consensus.Entry, error) bool) {
 			for _, e := range h {
 				if e.Index >= from && e.Index <= to && !yield(e, nil) {
 					return
@@ -52,7 +52,7 @@ func (h history) log() backups.Log {
 func logOn(d disk.FS) *Log { return LogIn(d, []byte("network")) }
 
 func readBack(t *testing.T, d disk.FS) (h history, _ error) {
-	err := logOn(d).Read(t.Context(), nil, func(e replica.Entry) error {
+	err := logOn(d).Read(t.Context(), nil, func(e consensus.Entry) error {
 		h = append(h, e)
 		return nil
 	})

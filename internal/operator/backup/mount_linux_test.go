@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 func TestAnOrderReachesAVolumeThatIsUnmountedDuringItsWrite(t *testing.T) {
@@ -23,7 +23,7 @@ func TestAnOrderReachesAVolumeThatIsUnmountedDuringItsWrite(t *testing.T) {
 	s, log := m.streamTo(mount, data), m.logOf(data)
 	get(0, s.CopyEpochs(t.Context(), listing()))
 	entries := log.Entries
-	log.Entries = func(from, to uint64) iter.Seq2[replica.Entry, error] {
+	log.Entries = func(from, to uint64) iter.Seq2[consensus.Entry, error] {
 		unmount()
 		return entries(from, to)
 	}

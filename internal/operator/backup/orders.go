@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // ordersIn returns an entry's orders, be they the operator's, an owner's or a host's.
-func ordersIn(e replica.Entry) []*pb.Command {
+func ordersIn(e consensus.Entry) []*pb.Command {
 	commands := ledger.DecodeEntry(e.Index, e.Stamp, e.Data).GetBatch().GetCommands()
 	return slices.DeleteFunc(commands, func(c *pb.Command) bool { return !ledger.IsOrder(c) })
 }

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -33,7 +33,7 @@ type mark struct {
 	sum [sha256.Size]byte
 }
 
-func markOf(e replica.Entry) mark { return mark{e.Index, e.Stamp, sha256.Sum256(e.Data)} }
+func markOf(e consensus.Entry) mark { return mark{e.Index, e.Stamp, sha256.Sum256(e.Data)} }
 
 func markAt(c *pb.Checkpoint) mark { return mark{index: c.GetIndex(), stamp: c.GetStamp()} }
 
@@ -68,7 +68,7 @@ func spanOf(name string) (s span, ok bool) {
 type piece struct {
 	after mark
 	// entries is never empty in a stored piece.
-	entries []replica.Entry
+	entries []consensus.Entry
 }
 
 func (p piece) end() mark { return markOf(p.entries[len(p.entries)-1]) }
@@ -113,7 +113,7 @@ func parsePiece(path string, data, network []byte, named span) (p piece, _ error
 		if size > int64(len(rest)) {
 			break
 		}
-		p.entries = append(p.entries, replica.Entry{Index: at.index, Stamp: at.stamp, Data: rest[entryHead:size]})
+		p.entries = append(p.entries, consensus.Entry{Index: at.index, Stamp: at.stamp, Data: rest[entryHead:size]})
 		rest = rest[size:]
 	}
 	if len(rest) > 0 || len(p.entries) == 0 || p.span() != named {

@@ -5,7 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/legacy/rules4"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"

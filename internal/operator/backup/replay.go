@@ -7,9 +7,9 @@ import (
 	"io/fs"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/ledger/recall"
+	"kestrelgrid.example/assay/internal/legacy/recall"
 	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -37,7 +37,7 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	if err != nil {
 		return Books{}, err
 	}
-	ofTail, err := b.readAll(ctx, last, func(e replica.Entry) error {
+	ofTail, err := b.readAll(ctx, last, func(e consensus.Entry) error {
 		_, err := replay(replayed, e)
 		return err
 	})
@@ -114,7 +114,7 @@ func (b *Backup) lastLedger() (*pb.Checkpoint, *ledger.Ledger, error) {
 	return last, l, err
 }
 
-func replay(l *ledger.Ledger, e replica.Entry) (ledger.Applied, error) {
+func replay(l *ledger.Ledger, e consensus.Entry) (ledger.Applied, error) {
 	applied, err := l.Apply(ledger.DecodeEntry(e.Index, e.Stamp, e.Data))
 	if err != nil {
 		return applied, fmt.Errorf("replay entry %d: %w", e.Index, err)

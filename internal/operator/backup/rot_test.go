@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -181,7 +181,7 @@ func TestOnlyAnEntryOfBothHistoriesVouchesForAnOwnersOrderInALostEpoch(t *testin
 	t.Parallel()
 	ctx, log := t.Context(), LogIn(memdisk.New(), nil)
 	order := get(proto.Marshal(&pb.Batch{Commands: []*pb.Command{{Kind: &pb.Command_OwnerOrder{OwnerOrder: &pb.OwnerOrder{Nonce: 1}}}}}))
-	p := piece{entries: []replica.Entry{{Index: 1, Stamp: 10}, {Index: 2, Stamp: 20, Data: order}, {Index: 3, Stamp: 30}}}
+	p := piece{entries: []consensus.Entry{{Index: 1, Stamp: 10}, {Index: 2, Stamp: 20, Data: order}, {Index: 3, Stamp: 30}}}
 	get(0, errors.Join(putID(ctx, log.store, leastID), log.store.Put(ctx, p.span().name(), p.encode(nil))))
 	for word, vouches := range map[*pb.Backup]bool{
 		{Id: leastID, Index: 2, Stamp: 20}: true,

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -37,7 +37,7 @@ func (b *Backup) Salvage(ctx context.Context, data string, keepOpenings uint64) 
 	if _, err := u.addEpochs(ctx); err != nil {
 		return err
 	}
-	if errors.Is(u.from.doubt, replica.ErrNotFilled) {
+	if errors.Is(u.from.doubt, consensus.ErrNotFilled) {
 		return nil
 	}
 	if err := u.addLog(ctx); err != nil {
@@ -57,7 +57,7 @@ func (b *Backup) Salvage(ctx context.Context, data string, keepOpenings uint64) 
 
 // EndTailAt takes the operator's word that the survivors' last entries count up to an index, and no further.
 func (b *Backup) EndTailAt(index uint64) {
-	b.tail.entries = slices.DeleteFunc(b.tail.entries, func(e replica.Entry) bool { return e.Index > index })
+	b.tail.entries = slices.DeleteFunc(b.tail.entries, func(e consensus.Entry) bool { return e.Index > index })
 	b.tail.vouched = true
 }
 
@@ -68,7 +68,7 @@ type DoubtfulEntry struct {
 }
 
 // doubtsAbout is given the part of the tail that was replayed. A refusal is a committed entry, so the best disk of a majority holds no refused order.
-func (b *Backup) doubtsAbout(replayed []replica.Entry, roster *pb.Roster) (doubts []DoubtfulEntry) {
+func (b *Backup) doubtsAbout(replayed []consensus.Entry, roster *pb.Roster) (doubts []DoubtfulEntry) {
 	heard := slices.DeleteFunc(setup.IDs(roster.GetKeepers()), func(id uint64) bool { return !slices.Contains(b.survivors, id) })
 	if b.tail.vouched || len(heard) >= protocol.Majority(len(roster.GetKeepers())) {
 		return nil
@@ -119,9 +119,9 @@ func (u update) readTail(ctx context.Context) (tail, error) {
 }
 
 // readAll passes on the log's entries after a checkpoint, and then those of the best tail that continue it. It returns the latter.
-func (b *Backup) readAll(ctx context.Context, start *pb.Checkpoint, take func(replica.Entry) error) ([]replica.Entry, error) {
+func (b *Backup) readAll(ctx context.Context, start *pb.Checkpoint, take func(consensus.Entry) error) ([]consensus.Entry, error) {
 	end := markAt(start)
-	err := b.log.Read(ctx, start, func(e replica.Entry) error {
+	err := b.log.Read(ctx, start, func(e consensus.Entry) error {
 		end = markOf(e)
 		return take(e)
 	})

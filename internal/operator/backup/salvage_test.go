@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -18,7 +18,7 @@ func TestEveryKindOfDoubtfulOrderIsNamed(t *testing.T) {
 		{Kind: &pb.Command_Instruction{Instruction: &pb.Instruction{Host: []byte{2}}}},
 		{Kind: &pb.Command_Enrolment{Enrolment: &pb.Enrolment{Host: []byte{3}}}},
 	}}
-	got := new(Backup).doubtsAbout([]replica.Entry{{Index: 1, Stamp: 1, Data: get(proto.Marshal(batch))}}, nil)[0].Orders
+	got := new(Backup).doubtsAbout([]consensus.Entry{{Index: 1, Stamp: 1, Data: get(proto.Marshal(batch))}}, nil)[0].Orders
 	if want := []string{"payout", "order 7 of owner 01", "an instruction of host 02", "the enrolment of host 03"}; !slices.Equal(got, want) {
 		t.Errorf("it names %q", got)
 	}

@@ -16,7 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/storage/archive"
@@ -64,7 +64,7 @@ func TestAWriteGoesToTheBackupWhoseIDWasRead(t *testing.T) {
 		get(0, os.Rename(mount, volume))
 		get(0, os.MkdirAll(filepath.Join(mount, entriesFolder), 0o700))
 	})
-	log.Entries = func(from, to uint64) iter.Seq2[replica.Entry, error] {
+	log.Entries = func(from, to uint64) iter.Seq2[consensus.Entry, error] {
 		unmount()
 		return entries(from, to)
 	}
@@ -186,7 +186,7 @@ func TestAnEpochReplacesAnEntryThatItLacksOnlyIfTheRulesSkipThat(t *testing.T) {
 	m := newMarket(t)
 	early := m.settle(1)
 	log := m.logOf(m.debit("paid"))
-	var debit replica.Entry
+	var debit consensus.Entry
 	for entry, err := range log.Entries(log.Start.GetIndex()+1, log.End) {
 		if strings.Contains(string(get(entry, err).Data), "paid") {
 			debit = entry

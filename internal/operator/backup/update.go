@@ -9,7 +9,7 @@ import (
 	"maps"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger"
@@ -205,7 +205,7 @@ func (u update) checkSkipped(ctx context.Context, from *pb.Checkpoint, after uin
 	if err != nil {
 		return err
 	}
-	err = u.log.Read(ctx, from, func(e replica.Entry) error {
+	err = u.log.Read(ctx, from, func(e consensus.Entry) error {
 		applied, err := replay(replayed, e)
 		switch {
 		case err != nil:

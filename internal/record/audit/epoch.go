@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/ledger/rules2"
+	"kestrelgrid.example/assay/internal/legacy/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -3,7 +3,7 @@ package audit
 import (
 	"slices"
 
-	"kestrelgrid.example/assay/internal/ledger/rules2"
+	"kestrelgrid.example/assay/internal/legacy/rules2"
 )
 
 // findStandIns takes the briefs' hashes that an export states. It returns nil if the export has its openings.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/ledger/rules2"
+	"kestrelgrid.example/assay/internal/legacy/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"

@@ -6,8 +6,8 @@ import (
 	"crypto/sha256"
 	"errors"
 
-	"kestrelgrid.example/assay/internal/ledger/rules2"
-	"kestrelgrid.example/assay/internal/ledger/rules4"
+	"kestrelgrid.example/assay/internal/legacy/rules2"
+	"kestrelgrid.example/assay/internal/legacy/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -14,7 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/bench/cometbft/comet"
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
@@ -102,7 +102,7 @@ func (f *keeperFlags) config() (config keeper.Config, err error) {
 			chain.Addresses[k.GetId()] = f.side[id]
 		}
 	}
-	config.NewReplica = func(c replica.Config) (keeper.Replica, error) {
+	config.NewReplica = func(c consensus.Config) (keeper.Replica, error) {
 		chain.Config = c
 		return comet.New(chain), nil
 	}

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
@@ -27,14 +27,14 @@ type Keeper struct {
 	// Looks counts the reads of the ledger.
 	Looks  atomic.Int64
 	net    *ledgertest.Net
-	status atomic.Pointer[replica.Status]
+	status atomic.Pointer[consensus.Status]
 }
 
 // Run runs a test in virtual time, on a keeper that is in service with the network's ledger.
 func Run(t *testing.T, net *ledgertest.Net, test func(*testing.T, *Keeper)) {
 	synctest.Test(t, func(t *testing.T) {
 		k := &Keeper{net: net}
-		k.Set(replica.Status{Leader: 2, Live: All}, 0)
+		k.Set(consensus.Status{Leader: 2, Live: All}, 0)
 		k.Latest = latest.New(1, parts{k})
 		k.Health = health.New(parts{k}, parts{k}, k.Latest, slog.New(slog.DiscardHandler))
 		go func() { _ = k.Health.WatchLeader(t.Context(), func() {}) }()
@@ -48,7 +48,7 @@ func Run(t *testing.T, net *ledgertest.Net, test func(*testing.T, *Keeper)) {
 }
 
 // Set gives the replica a status, and lets some time pass.
-func (k *Keeper) Set(status replica.Status, lasts time.Duration) {
+func (k *Keeper) Set(status consensus.Status, lasts time.Duration) {
 	status.Members = All
 	k.status.Store(&status)
 	time.Sleep(lasts)
@@ -57,7 +57,7 @@ func (k *Keeper) Set(status replica.Status, lasts time.Duration) {
 // parts stands in for the replica and the core.
 type parts struct{ *Keeper }
 
-func (p parts) Status() replica.Status       { return *p.status.Load() }
+func (p parts) Status() consensus.Status     { return *p.status.Load() }
 func (parts) Now() int64                     { return time.Now().UnixMilli() }
 func (parts) LeaderChanged() <-chan struct{} { return nil }
 func (parts) Barrier(context.Context) error  { return nil }

@@ -14,7 +14,7 @@ var removeGuards = flag.Bool("guards", false, "build without each check of anoth
 
 // guards takes out each check of a keeper. Some TestOneFaulty of the package must then fail.
 var guards = map[string]map[string]bt.Mutation{
-	"internal/consensus/replica": guardsOfTheLog,
+	"internal/legacy/replica": guardsOfTheLog,
 	"internal/ledger": {
 		"a batch's signature":  bt.Rewrite("signed-batch", "$err != nil", "false && $0"),
 		"an opening's witness": bt.Rewrite("witnessed-opening", "$check($batch)", "nil"),

@@ -3,7 +3,7 @@ package stall
 import (
 	"context"
 
-	"kestrelgrid.example/assay/internal/consensus/replica"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper"
 )
 
@@ -14,7 +14,7 @@ func Keeper(ctx context.Context, dir string, config keeper.Config) keeper.Config
 		return config
 	}
 	config.Data = Folder(config.Data, Waiter(ctx, dir, Disk))
-	config.NewReplica = func(c replica.Config) (keeper.Replica, error) {
+	config.NewReplica = func(c consensus.Config) (keeper.Replica, error) {
 		c.Machine = machine{c.Machine, Waiter(ctx, dir, Loop)}
 		return keeper.NewReplica(c)
 	}
@@ -22,11 +22,11 @@ func Keeper(ctx context.Context, dir string, config keeper.Config) keeper.Config
 }
 
 type machine struct {
-	replica.Machine
+	consensus.Machine
 	wait func()
 }
 
-func (m machine) Apply(entry replica.Entry) error {
+func (m machine) Apply(entry consensus.Entry) error {
 	m.wait()
 	return m.Machine.Apply(entry)
 }

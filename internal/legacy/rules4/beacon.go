@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/beacon"
-	"kestrelgrid.example/assay/internal/ledger/rules2"
+	"kestrelgrid.example/assay/internal/legacy/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

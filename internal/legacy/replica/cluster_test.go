@@ -10,7 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
+	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )

@@ -2,7 +2,7 @@
 // It also closes the epoch that was open when a network left those rules: see closing.go.
 //
 // It is frozen: stored epochs must come out as they did, whatever becomes of today's rules. It shares only
-// formats and hashes with those, and the logs in ../testdata fail if one changes. It is for one goroutine.
+// formats and hashes with those, and the logs in internal/ledger/testdata fail if one changes. It is for one goroutine.
 package rules4
 
 import (
@@ -11,7 +11,7 @@ import (
 	"fmt"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/ledger/rules2"
+	"kestrelgrid.example/assay/internal/legacy/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/ledger/rules2"
+	"kestrelgrid.example/assay/internal/legacy/rules2"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
+	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"kestrelgrid.example/assay/internal/consensus/replica/replicatest"
+	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
