@@ -87,7 +87,7 @@ func withDataOnDisk(t *testing.T, keeperID uint64, changes ...func(*keeper.Confi
 			return
 		}
 		if isNew, _ := disk.IsEmpty(data); id == 1 && isNew {
-			noError(t, setup.Found(data, config.Network, id))
+			noError(t, setup.Found(data, config.Network, config.Genesis, id))
 		}
 		config.Data = files
 		for _, change := range changes {

@@ -51,6 +51,8 @@ type Config struct {
 	// who votes; these only serve a keeper whose disk may be old or empty.
 	Members []uint64
 	Keys    Keys
+	// FoundedOnRaft is set if the network's genesis has rules 6 or earlier.
+	FoundedOnRaft bool
 	// Log is not to be written by anyone else while it runs.
 	Log     *wal.Log
 	Machine Machine

@@ -8,7 +8,6 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/legacy/replica"
-	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -36,12 +35,12 @@ func (c Config) newReplica(config consensus.Config) (Replica, error) {
 	return NewReplica(config)
 }
 
-// NewReplica returns the real Replica, on the engine that its log is for.
+// NewReplica returns the real Replica, on the engine that its network runs.
 func NewReplica(config consensus.Config) (Replica, error) {
-	if setup.SignsVotes(config.Log) {
-		return engine.NewRunner(config)
+	if config.FoundedOnRaft {
+		return replica.NewRunner(config)
 	}
-	return replica.NewRunner(config)
+	return engine.NewRunner(config)
 }
 
 // Members returns the log's members that follow from the entries applied so far.

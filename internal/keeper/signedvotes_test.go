@@ -7,11 +7,11 @@ import (
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
-// The keepers are whole, and talk over their real links. The build tag "votes" runs this package's other tests on the same engine.
+// The keepers are whole, and talk over their real links.
 func TestSixKeepersSettleEpochsBySignedVotes(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{Keepers: 6, SignedVotes: true})
+	c := keepertest.New(t, keepertest.Options{Keepers: 6})
 	c.Play()
 
 	leader := c.Leader().GetKeeper()

@@ -105,7 +105,7 @@ func ReadSettled(data string) (*pb.Checkpoint, error) {
 
 // Found makes the data folder of one of a new network's first keepers. It is
 // for set-up only: a keeper that lost its disk starts empty and is refilled.
-func Found(path string, network *pb.Network, id uint64) error {
+func Found(path string, network *pb.Network, genesis *pb.Checkpoint, id uint64) error {
 	lock, err := disk.Lock(path)
 	if err != nil {
 		return err
@@ -119,7 +119,7 @@ func Found(path string, network *pb.Network, id uint64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(BootstrapLog(data.Log, IDs(network.GetKeepers())), data.Log.Close())
+	return errors.Join(BootstrapLog(data.Log, genesis), data.Log.Close())
 }
 
 // IDs returns the keepers' IDs, in order.

@@ -73,7 +73,7 @@ func Deal(dir string, plan Plan) (*Dealt, error) {
 			return nil, err
 		}
 		folder := layout.Keys(k.GetId())
-		err = errors.Join(folder.SaveCertificate(certificate), folder.SaveShare(FirstGeneration, shares[i]), Found(layout.Data(k.GetId()), dealt.Network, k.GetId()))
+		err = errors.Join(folder.SaveCertificate(certificate), folder.SaveShare(FirstGeneration, shares[i]), Found(layout.Data(k.GetId()), dealt.Network, dealt.Genesis, k.GetId()))
 		if err == nil && plan.Configure != nil {
 			err = plan.Configure(k.GetId())
 		}

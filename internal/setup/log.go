@@ -8,19 +8,20 @@ import (
 	"kestrelgrid.example/assay/internal/legacy/replica"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
-// BootstrapLog makes an empty log a founding member of a new record.
-func BootstrapLog(log *wal.Log, members []uint64) error {
-	if consensus.SignsVotes {
-		return engine.Bootstrap(log, members)
-	}
-	return replica.Bootstrap(log, members)
-}
+// FoundedOnRaft reports whether a network's record began on Raft, as those of rules 6 and earlier did.
+func FoundedOnRaft(genesis *pb.Checkpoint) bool { return genesis.GetVersion() < protocol.Version7 }
 
-// SignsVotes reports whether a log is for package engine, and not for Raft.
-func SignsVotes(log *wal.Log) bool {
-	return engine.Wrote(log.SnapshotData()) || log.Empty() && consensus.SignsVotes
+// BootstrapLog makes an empty log a founding member of a new record.
+func BootstrapLog(log *wal.Log, genesis *pb.Checkpoint) error {
+	founders := IDs(genesis.GetRoster().GetKeepers())
+	if FoundedOnRaft(genesis) {
+		return replica.Bootstrap(log, founders)
+	}
+	return engine.Bootstrap(log, founders)
 }
 
 // PeekLog opens a log that a keeper may be using, and changes nothing in it.
@@ -30,7 +31,7 @@ func PeekLog(dir disk.FS) (*consensus.Peeked, error) {
 		return nil, err
 	}
 	peek := replica.Peek
-	if SignsVotes(log) {
+	if engine.Wrote(log.SnapshotData()) {
 		peek = engine.Peek
 	}
 	peeked, err := peek(log)

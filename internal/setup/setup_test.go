@@ -58,8 +58,8 @@ func TestMixedUpFilesAndBadPlansAreRefused(t *testing.T) {
 		"missing port":                 failure(Deal(t.TempDir(), testPlan(Addresses{"a", "b"}))),
 		"genesis of another network":   failure(LoadGenesis(theirs.Layout.Genesis(), ours.Network)),
 		"not the operator key":         failure(LoadOperator(theirs.Layout.OperatorKey(), ours.Network)),
-		"another keeper's data folder": Found(theirs.Layout.Data(1), ours.Network, 1),
-		"already holds a record":       Found(ours.Layout.Data(1), ours.Network, 1),
+		"another keeper's data folder": Found(theirs.Layout.Data(1), ours.Network, ours.Genesis, 1),
+		"already holds a record":       Found(ours.Layout.Data(1), ours.Network, ours.Genesis, 1),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error with %q", err, want)

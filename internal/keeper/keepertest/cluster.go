@@ -15,8 +15,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/consensus"
-	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
@@ -43,8 +41,6 @@ type Options struct {
 	Measured bool
 	// From is the last checkpoint of a cluster with the same hosts, if this one is founded from its backup.
 	From *pb.Checkpoint
-	// SignedVotes has the keepers run package engine in place of Raft. The build tag "votes" does so for every cluster.
-	SignedVotes bool
 	// Configure may change a keeper's settings each time it starts.
 	Configure func(id uint64, config *keeper.Config)
 	// Opened sees each keeper before it runs.
@@ -100,14 +96,10 @@ func New(t testing.TB, options Options) *Cluster {
 		h.Network = c.Operator.Network
 	}
 	ids := setup.IDs(c.Network.GetKeepers())
-	bootstrap := setup.BootstrapLog
-	if options.SignedVotes {
-		bootstrap = engine.Bootstrap
-	}
 	for _, id := range ids {
 		data, err := setup.OpenData(c.Disk(id), c.Network, id)
 		c.must(err)
-		c.must(bootstrap(data.Log, ids))
+		c.must(setup.BootstrapLog(data.Log, c.Genesis))
 		c.must(data.Log.Close())
 		c.Start(id)
 	}
@@ -185,9 +177,6 @@ func (c *Cluster) Config(id uint64) keeper.Config {
 		Network: cmp.Or(c.members[id].network, c.Network), Genesis: c.Genesis, Keys: c.Layout.Keys(id), Data: c.Disk(id), KeepOpenings: keeper.DefaultKeepOpenings,
 		Clock:  func() time.Time { return time.UnixMilli(c.wallMs.Load()) },
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
-	}
-	if c.options.SignedVotes { // an empty disk does not say which engine is to fill it
-		config.NewReplica = func(settings consensus.Config) (keeper.Replica, error) { return engine.NewRunner(settings) }
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(id, &config)

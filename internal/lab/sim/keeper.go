@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/legacy/replica"
 	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
@@ -63,7 +64,7 @@ func (w *world) newKeeper(id uint64) (*keeper, error) {
 	if err := k.openLog(); err != nil {
 		return nil, err
 	}
-	return k, w.bootstrap(k.log)
+	return k, setup.BootstrapLog(k.log, w.genesis)
 }
 
 func (k *keeper) openLog() error {

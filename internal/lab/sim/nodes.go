@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/legacy/replica"
+	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
@@ -48,15 +49,8 @@ type message struct {
 	urgent bool
 }
 
-func (w *world) bootstrap(log *wal.Log) error {
-	if w.signedVotes {
-		return engine.Bootstrap(log, w.founders)
-	}
-	return replica.Bootstrap(log, w.founders)
-}
-
 func (w *world) newNode(c replica.NodeConfig) (node, error) {
-	if !w.signedVotes {
+	if setup.FoundedOnRaft(w.genesis) {
 		n, err := replica.NewNode(c)
 		return &raftNode{Node: n}, err
 	}

@@ -16,7 +16,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/lab/history"
 )
 
@@ -61,7 +60,6 @@ func run(seed uint64, trace io.Writer, window time.Duration, plan func(*world), 
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, sealed: map[uint64]*sealedEpoch{}}
-	w.signedVotes = consensus.SignsVotes
 	w.parts = &history.Parts{Write: w.record}
 	return w
 }
@@ -117,8 +115,6 @@ type world struct {
 	operator  operator
 	rollout   rollout
 	calm      bool
-	// signedVotes has the keepers run package engine in place of Raft. The build tag "votes" sets it for every schedule.
-	signedVotes bool
 	// forger is the keeper that proposes false batches, or 0.
 	forger uint64
 	// fastMs is how far all clocks are ahead, and leadMs how far record time may be.

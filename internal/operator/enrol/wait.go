@@ -209,5 +209,5 @@ func (c *Candidate) found(r *pb.InstallRequest, id uint64) error {
 	if err := errors.Join(c.home.Keys().SaveHandover(r.GetHandover()), c.home.Keys().SaveShare(setup.FirstGeneration, share)); err != nil {
 		return err
 	}
-	return setup.Found(c.home.Data, r.GetNetwork(), id)
+	return setup.Found(c.home.Data, r.GetNetwork(), r.GetGenesis(), id)
 }

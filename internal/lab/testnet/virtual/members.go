@@ -133,11 +133,15 @@ func (w *world) startKeeper(listed *pb.Keeper) error {
 
 // found makes an empty disk that of a founding keeper.
 func (w *world) found(data *memdisk.Disk, id uint64) error {
+	genesis, err := setup.LoadGenesis(w.Layout.Genesis(), w.Network)
+	if err != nil {
+		return err
+	}
 	opened, err := setup.OpenData(data, w.Network, id)
 	if err != nil {
 		return err
 	}
-	return errors.Join(setup.BootstrapLog(opened.Log, setup.IDs(w.Network.GetKeepers())), opened.Log.Close())
+	return errors.Join(setup.BootstrapLog(opened.Log, genesis), opened.Log.Close())
 }
 
 func (w *world) startRelay(listed *pb.Relay) error {
