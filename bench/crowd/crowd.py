@@ -25,6 +25,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from profiles import Profiler
 from usage import KEEPER, RELAY, ROLES, SWARM, Sampler
 
 Json = dict[str, Any]
@@ -75,6 +76,7 @@ class Run:
         self.sampler = Sampler({role: len(own) for role, own in self.cores.items()})
         self.processes: list[subprocess.Popen[bytes]] = []
         self.ends: dict[str, float] = {}  # when each stage ended
+        self.profiler = Profiler()
         addresses = [f"127.0.0.1:{args.port + PORTS_A_SERVER * i}" for i in range(args.keepers + args.relays)]
         self.addresses = {KEEPER: addresses[: args.keepers], RELAY: addresses[args.keepers :]}
         Path("crowd.toml").write_text(SCENARIO.format(**vars(args)))
@@ -106,9 +108,16 @@ class Run:
     def start_all(self, role: str, flags: str = "", least_threads: int = 2) -> list[subprocess.Popen[bytes]]:
         lines, on = self.script[role + "s"], self.cores[role]
         threads = max(least_threads, -(-len(on) // len(lines)))
-        started = [self.start(f"{role}-{i + 1}", f"{line} {flags}", on, threads) for i, line in enumerate(lines)]
+        started = [self.start(f"{role}-{i + 1}", f"{line} {flags} {self.profile_flag(role, i)}", on, threads) for i, line in enumerate(lines)]
         self.sampler.watch(role, [process.pid for process in started])
         return started
+
+    def profile_flag(self, role: str, number: int) -> str:
+        """Have each server profiled, and the first swarm."""
+        if not self.args.profile or role == SWARM and number > 0:
+            return ""
+        servers = self.args.keepers + self.args.relays
+        return self.profiler.flag(role, self.args.port + PORTS_A_SERVER * servers + len(self.profiler.addresses))
 
     def await_epoch(self, done: Callable[[Json], object]) -> Json:
         revision = 0
@@ -149,6 +158,7 @@ class Run:
         self.ends["start"] = time.time()
         swarms = self.start_hosts()
         self.ends["connect"] = time.time()
+        self.profiler.start()
         subprocess.run(shlex.split(self.script["release"]), check=True, stdout=subprocess.DEVNULL)
         epoch = self.await_epoch(lambda e: e.get("seal"))
         work_at, seal_at, sealed_at = (int(epoch[name]) / 1000 for name in ("workAt", "sealAt", "sealedAt"))
@@ -163,6 +173,10 @@ class Run:
         for swarm in swarms:
             swarm.wait()
         self.stop()
+        for role in ROLES:
+            self.profiler.merge(role, work_at - 1, seal_at - 1, "work")
+            self.profiler.merge(role, seal_at - 1, self.ends["until settled"], "seal")
+            self.profiler.merge(role, self.ends["until settled"], time.time(), "archive")
         checked = subprocess.run([self.args.assay, "check", "net/history", "--json"], stdout=subprocess.PIPE, check=False)
         Path("report.json").write_bytes(checked.stdout)
         return self.summarize(json.loads(checked.stdout), sealed_at - seal_at) or checked.returncode
@@ -244,6 +258,7 @@ def arguments() -> argparse.Namespace:
     add("--idle", type=int, help="play no epoch, and measure waiting hosts for so many seconds")
     add("--port", type=int, default=7400, help=f"the first; each server takes {PORTS_A_SERVER}")
     add("--keep", type=Path, help="a new folder for the logs, the history and the report")
+    add("--profile", action="store_true", help="leave each role's CPU profiles in the folder of --keep; they cost a little CPU")
     add("--patience", type=int, default=235, help="seconds after which the run is given up")
     args = parser.parse_args()
     args.relays = args.relays or max(2, -(-args.hosts // HOSTS_A_RELAY))
