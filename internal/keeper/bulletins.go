@@ -43,6 +43,12 @@ func (k *Keeper) serveBulletins(peerMux *http.ServeMux) {
 	feeds := map[string]*serve.Limits{api.SignerServiceFollowSignerProcedure: {Name: "feeds of bulletins", MaxBody: maxRequest, ExtraBytes: bulletins.MaxFeedBytes, Stream: true}}
 	k.server.Handle(api.NewSignerServiceHandler(k.bulletins.ForRelays(k.uplink.CheckListed), k.server.Options(feeds)))
 	followed := func() (*pb.Roster, *pb.RelayList) { return k.core.View().OrderedRoster(), k.uplink.RelaysAfter(0) }
-	service := &serve.Bulletins{Signers: k.signers, Followed: followed}
+	hasWeight := func(host []byte) bool {
+		_, found := k.core.View().Table().Find(host)
+		return found
+	}
+	service := &serve.Bulletins{
+		Signers: k.signers, Followed: followed, PresenceHash: envelope.PresenceAtKeeper(k.signer.Network, k.ID()), HasWeight: hasWeight,
+	}
 	service.Register(k.server)
 }

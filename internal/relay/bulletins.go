@@ -3,6 +3,7 @@ package relay
 import (
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -16,7 +17,10 @@ func (r *Relay) serveBulletins() {
 		now := r.state.Load()
 		return now.roster, now.relays
 	}
-	service := &serve.Bulletins{Signers: r.signers, Followed: followed}
+	service := &serve.Bulletins{
+		Signers: r.signers, Followed: followed, PresenceHash: envelope.PresenceAtRelay(board.Network, r.ID()),
+		HasWeight: func(host []byte) bool { return r.state.Load().hasWeight(host) },
+	}
 	service.Register(r.server)
 }
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/storage/columns"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/marks"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -44,6 +46,8 @@ type state struct {
 	tableID, table []byte
 	hosts          []byte
 	scores         []uint64
+	// descents are the table's rows whose keys are below the one before. Each class is in order of key, so only a class's first can be.
+	descents []int
 	// marks is nil until all claims have come.
 	marks marks.Marks
 	// tooLarge is set if the table has over maxTableRows. It is then not copied, nor are the claims, and validators ask the keepers.
@@ -72,7 +76,7 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 		bare.tooLarge = true
 		return bare, nil
 	}
-	next.table = append(next.table, message.GetTableKeys()...)
+	next.addRows(message.GetTableKeys())
 	seal := next.epoch.GetSeal()
 	if !bytes.Equal(seal.GetId(), s.epoch.GetSeal().GetId()) {
 		next.hosts, next.scores, next.marks = nil, nil, nil
@@ -91,6 +95,34 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	}
 	next.marks, err = next.marks.With(message.GetMarks())
 	return &next, err
+}
+
+func (s *state) addRows(keys []byte) {
+	first := len(s.table) / keySize
+	if first == 0 {
+		s.descents = nil
+	}
+	s.table = append(s.table, keys...)
+	rows := columns.Keys(s.table)
+	for row := max(first, 1); row < rows.Len() && len(s.descents) < protocol.MaxClasses; row++ {
+		if bytes.Compare(rows.At(row), rows.At(row-1)) < 0 {
+			s.descents = append(s.descents, row)
+		}
+	}
+}
+
+// hasWeight reports whether the table has a host.
+func (s *state) hasWeight(host []byte) bool {
+	rest := columns.Keys(s.table)
+	for _, row := range slices.Backward(s.descents) {
+		start := min(row*keySize, len(rest))
+		if _, found := rest[start:].Find(host); found {
+			return true
+		}
+		rest = rest[:start]
+	}
+	_, found := rest.Find(host)
+	return found
 }
 
 // withoutCopy returns the state with no table and no claims.

@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"bytes"
 	"math"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -84,5 +86,30 @@ func TestAMarkBeyondTheLastClaimGivesNoBrief(t *testing.T) {
 	s := &state{hosts: make([]byte, keySize), scores: []uint64{1}, marks: beyond}
 	if briefs := s.briefs([]uint32{7}).GetBriefs(); len(briefs) > 0 {
 		t.Errorf("it gives %x", briefs)
+	}
+}
+
+func TestARelayFindsTheHostsOfEveryClass(t *testing.T) {
+	key := func(n byte) []byte { return bytes.Repeat([]byte{n}, keySize) }
+	s := new(state)
+	for _, table := range []struct {
+		id       byte
+		messages [][]byte
+	}{{1, [][]byte{{4, 6}, {8, 2, 5}, {3}}}, {2, [][]byte{{1, 7}}}} {
+		for _, rows := range table.messages {
+			message := &pb.FollowResponse{TableId: []byte{table.id}}
+			for _, n := range rows {
+				message.TableKeys = append(message.TableKeys, key(n)...)
+			}
+			var err error
+			if s, err = s.after(message, false); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for n := range byte(10) {
+			if want := slices.Contains(slices.Concat(table.messages...), n); s.hasWeight(key(n)) != want {
+				t.Errorf("table %d has host %d: %t", table.id, n, !want)
+			}
+		}
 	}
 }

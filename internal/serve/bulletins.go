@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"sync"
@@ -9,10 +8,10 @@ import (
 
 	"connectrpc.com/connect"
 
+	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/merkle"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
-	"kestrelgrid.example/assay/internal/wire/frames"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -21,6 +20,8 @@ import (
 // docs/bulletins.md states these values.
 const (
 	shortestBeat, usualBeat = time.Second, 15 * time.Second
+	// beatStep is how late a beat may be. All that are due within one step are written together.
+	beatStep = 200 * time.Millisecond
 	// nonceGap is how long a nonce waits for others to share the keepers' signatures, and mostNonces how many do.
 	nonceGap, mostNonces = 20 * time.Millisecond, 4096
 )
@@ -32,6 +33,11 @@ type Bulletins struct {
 	Signers *bulletins.Signers
 	// Followed returns the signed roster and list of relays that clients should have. Either may be nil.
 	Followed func() (*pb.Roster, *pb.RelayList)
+	// PresenceHash is what a host signs to show this server whose a connection is, and HasWeight says whether that is of interest.
+	PresenceHash []byte
+	HasWeight    func(host []byte) bool
+
+	audience audience
 
 	mu     sync.Mutex
 	nonces *nonceBatch
@@ -42,40 +48,67 @@ func (b *Bulletins) Register(server *Server) {
 	streams := &Limits{Name: "streams of bulletins", MaxBody: kib, Stream: true}
 	server.Handle(api.NewBulletinServiceHandler(b, server.Options(map[string]*Limits{api.BulletinServiceStreamBulletinsProcedure: streams})))
 	server.HandleFramed(api.BulletinServiceName, b)
-	frames.AddStream(server.methods, api.BulletinServiceStreamBulletinsProcedure, b.stream)
+	server.bulletins = b
 }
 
 // StreamBulletins sends all hosts the same few hundred bytes, and asks no keeper for any of them.
 func (b *Bulletins) StreamBulletins(ctx context.Context, r *pb.StreamBulletinsRequest, stream *connect.ServerStream[pb.StreamBulletinsResponse]) error {
-	return b.stream(ctx, r, stream.Send)
-}
-
-func (b *Bulletins) stream(ctx context.Context, r *pb.StreamBulletinsRequest, send func(*pb.StreamBulletinsResponse) error) error {
-	board, beat := b.Signers.Board, max(cmp.Or(WaitOf(r.GetBeatMs()), usualBeat), shortestBeat)
-	generation, relays := r.GetKnownGeneration(), r.GetKnownRelays()
-	var sentNews []byte
-	for ctx.Err() == nil {
-		revised, latest := board.OnRevision.Wait(), board.Latest()
-		if latest == nil {
-			return errNoBulletin
-		}
-		message := &pb.StreamBulletinsResponse{Bulletin: latest.Bulletin}
-		if hash := latest.Bulletin.GetNewsHash(); !bytes.Equal(hash, sentNews) {
-			message.News, sentNews = latest.Encoded, hash
-		}
-		roster, list := b.Followed()
-		if roster != nil && roster.GetGeneration() != generation {
-			message.Roster, generation = roster, roster.GetGeneration()
-		}
-		if list.GetGeneration() > relays {
-			message.Relays, relays = list, list.GetGeneration()
-		}
-		if err := send(message); err != nil {
+	if err := b.welcome(ctx, r); err != nil {
+		return err
+	}
+	due, heard := make(wake.Nudge, 1), heardBy(r)
+	defer b.audience.join(beatOf(r), func(*issue) { due.Send() })()
+	for {
+		if err := stream.Send(b.newest().after(&heard).message); err != nil {
 			return err
 		}
-		wake.Sleep(ctx, beat, revised)
+		select {
+		case <-due:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	return ctx.Err()
+}
+
+// welcome fails if there is nothing to stream yet. It gives the connection its host's share, if the request shows whose it is.
+func (b *Bulletins) welcome(ctx context.Context, r *pb.StreamBulletinsRequest) error {
+	if b.Signers.Board.Latest() == nil {
+		return errNoBulletin
+	}
+	host := r.GetPresence().GetHost()
+	if len(host) != len(admit.Key{}) || IsKnown(ctx) || !b.HasWeight(host) {
+		return nil
+	}
+	err := protocol.CheckSignature(host, b.PresenceHash, r.GetPresence().GetSignature())
+	if err == nil {
+		Recognize(ctx, admit.Key(host))
+	}
+	Charge(ctx, SignatureWork)
+	return err
+}
+
+func beatOf(r *pb.StreamBulletinsRequest) time.Duration {
+	return max(cmp.Or(WaitOf(r.GetBeatMs()), usualBeat), shortestBeat)
+}
+
+// newest returns what streams are to be sent now.
+func (b *Bulletins) newest() *issue {
+	roster, relays := b.Followed()
+	return &issue{latest: b.Signers.Board.Latest(), roster: roster, relays: relays}
+}
+
+// publish tells all streams of each new revision, and those whose beat is due of the newest bulletin, until ctx ends.
+func (b *Bulletins) publish(ctx context.Context) {
+	onRevision := &b.Signers.Board.OnRevision
+	for revised := onRevision.Wait(); wake.Tick(ctx, beatStep, revised); {
+		select {
+		case <-revised:
+			revised = onRevision.Wait()
+			tell(b.audience.everyone(), b.newest())
+		default:
+			tell(b.audience.dueForBeat(time.Now()), b.newest())
+		}
+	}
 }
 
 // nonceBatch is the nonces that share one signature of each keeper. The rest is set once done is closed.

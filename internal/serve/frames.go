@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/stack"
 	"kestrelgrid.example/assay/internal/wire/frames"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
 const (
@@ -74,6 +75,8 @@ type framedConnection struct {
 	calls map[uint32]context.CancelFunc
 	// busy counts those and the one that is being read.
 	busy int
+	// streams counts the streams of bulletins among the calls.
+	streams int
 }
 
 // serveFrames reads a connection until it fails, or its client breaks the format.
@@ -107,7 +110,7 @@ func (f *framedConnection) noteProgress(bytes int) {
 
 // readFrame reports whether the connection can go on.
 func (f *framedConnection) readFrame() bool {
-	f.readWithin(idleTimeout)
+	f.awaitFrame()
 	h, err := f.reader.Next()
 	if err != nil {
 		return false
@@ -131,6 +134,17 @@ func (f *framedConnection) readFrame() bool {
 	return true
 }
 
+// awaitFrame sets how long the client may be quiet. With a stream it need never speak: if it has gone, a beat fails.
+func (f *framedConnection) awaitFrame() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.streams > 0 {
+		_ = f.secure.SetReadDeadline(time.Time{}) // it fails only if the read does
+		return
+	}
+	f.readWithin(idleTimeout)
+}
+
 func (f *framedConnection) readWithin(limit time.Duration) {
 	_ = f.secure.SetReadDeadline(time.Now().Add(limit)) // it fails only if the read does
 }
@@ -139,8 +153,9 @@ func (f *framedConnection) readWithin(limit time.Duration) {
 func (f *framedConnection) readCall(h frames.Header) error {
 	c := f.server.newCall(h.Path, f.connection, f.source)
 	method, known := f.server.methods[h.Path]
+	subscribes := h.Path == api.BulletinServiceStreamBulletinsProcedure && f.server.bulletins != nil
 	refusal := errUnknownCall
-	if known {
+	if known || subscribes {
 		refusal = c.admit(h.Size)
 	}
 	if refusal != nil {
@@ -153,25 +168,27 @@ func (f *framedConnection) readCall(h frames.Header) error {
 		c.hold.Release()
 		return err
 	}
+	ctx := context.WithValue(f.open, callKey{}, c)
+	if subscribes {
+		f.subscribe(ctx, h.Call, body.Bytes)
+		return nil
+	}
 	request := method.NewRequest()
 	malformed := binaryCodec{}.Unmarshal(body.Bytes, request)
 	respond := func(ctx context.Context) {
 		var response proto.Message
 		err := f.server.run(h.Path, func() (err error) {
 			if malformed != nil {
-				return pb.Refuse(pb.Reason_REASON_MALFORMED, "the request cannot be decoded: %v", malformed)
+				return undecodable(malformed)
 			}
-			response, err = method.Call(ctx, request, func(part proto.Message) error { return f.sendPart(c, h.Call, part) })
+			response, err = method.Call(ctx, request, nil)
 			if err != nil {
 				return err
 			}
 			return c.holdAnswer(response)
 		})
-		f.answer(c, h.Call, response, err)
-		c.hold.Release()
-		f.countBusy(-1)
+		f.finish(c, h.Call, response, err)
 	}
-	ctx := context.WithValue(f.open, callKey{}, c)
 	if f.server.config.NeverWaits(request) {
 		respond(ctx)
 		return nil
@@ -184,6 +201,10 @@ func (f *framedConnection) readCall(h frames.Header) error {
 		f.forget(h.Call)
 	}()
 	return nil
+}
+
+func undecodable(err error) error {
+	return pb.Refuse(pb.Reason_REASON_MALFORMED, "the request cannot be decoded: %v", err)
 }
 
 // turnAway refuses a call unread. The reader itself waits for a client that leaves its refusals unread, so they take no room.
@@ -207,6 +228,13 @@ func (f *framedConnection) readBody(c *call, body []byte) error {
 	return nil
 }
 
+// finish answers a call that was admitted, and gives back its room.
+func (f *framedConnection) finish(c *call, number uint32, response proto.Message, err error) {
+	f.answer(c, number, response, err)
+	c.hold.Release()
+	f.countBusy(-1)
+}
+
 // answer sends a call's response or, if err is set, its refusal.
 func (f *framedConnection) answer(c *call, number uint32, response proto.Message, err error) {
 	kind := frames.Answer
@@ -220,18 +248,6 @@ func (f *framedConnection) answer(c *call, number uint32, response proto.Message
 	}
 	f.client.Charge(time.Duration(len(frame.Bytes)) * byteWork)
 	f.write(frame, c.hold)
-}
-
-// sendPart sends one message of a stream. If that fails the connection is closed, which ends the stream's context.
-func (f *framedConnection) sendPart(c *call, number uint32, part proto.Message) error {
-	frame, err := frames.Encode(frames.Part, number, "", part)
-	if err != nil {
-		return err
-	}
-	f.client.Charge(messageWork + time.Duration(len(frame.Bytes))*byteWork)
-	f.write(frame, c.hold)
-	c.hold.Resume()
-	return nil
 }
 
 // write sends a frame, and notes when the client stalls. It hangs up if it fails.

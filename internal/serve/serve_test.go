@@ -50,7 +50,7 @@ func get[T any](answer T, err error) T {
 // fixture is a running server with little memory.
 type fixture struct {
 	*Server
-	t   *testing.T
+	t   testing.TB
 	url string
 	ca  []byte
 	// calls are ended and waited for when the test ends.
@@ -61,7 +61,7 @@ func newFixture(t *testing.T) *fixture {
 	return newFixtureOf(t, 64*mib, api.UnimplementedRecordServiceHandler{})
 }
 
-func newFixtureOf(t *testing.T, memory int64, record api.RecordServiceHandler) *fixture {
+func newFixtureOf(t testing.TB, memory int64, record api.RecordServiceHandler, services ...func(*Server)) *fixture {
 	authority := get(pki.NewAuthority("test"))
 	identity, registry := pkitest.Identity(authority, 1, pkitest.SigningKey(1), "127.0.0.1"), prometheus.NewRegistry()
 	plain := get(net.Listen("tcp", "127.0.0.1:0"))
@@ -69,6 +69,9 @@ func newFixtureOf(t *testing.T, memory int64, record api.RecordServiceHandler) *
 		TLS: identity.APIConfig(), Memory: memory, Node: node{}, Record: record,
 		Metrics: registry, Gatherer: registry, Logger: slog.New(slog.DiscardHandler),
 	})}
+	for _, register := range services {
+		register(f.Server)
+	}
 	f.calls.Go(func() { get(0, f.Run(t.Context(), plain)) })
 	t.Cleanup(f.calls.Wait)
 	return f

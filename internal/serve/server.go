@@ -76,6 +76,8 @@ type Server struct {
 	memory      *admit.Memory
 	metrics     *metrics
 	checkpoints checkpointsRoom
+	// bulletins is nil unless that service has been registered.
+	bulletins *Bulletins
 }
 
 // New returns a server with all routes of the API.
@@ -104,6 +106,9 @@ func (s *Server) Run(ctx context.Context, plain net.Listener) error {
 	defer cancel()
 	headroom.AfterCollections(ctx, s.fitCalls)
 	go s.evictStalled(ctx)
+	if s.bulletins != nil {
+		go s.bulletins.publish(ctx)
+	}
 
 	server := s.newHTTPServer()
 	server.TLSConfig = s.config.TLS

@@ -78,20 +78,31 @@ func Encode(kind Kind, call uint32, path string, body proto.Message) (*Buffer, e
 	if len(path) > math.MaxUint8 || int64(size) > math.MaxUint32 {
 		return nil, fmt.Errorf("no frame holds a path of %d bytes and a body of %d", len(path), size)
 	}
+	b := begin(kind, call, path, size)
+	var err error
+	b.Bytes, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(b.Bytes, body)
+	return b, err
+}
+
+// Wrap returns a frame with no path, whose body is encoded already.
+func Wrap(kind Kind, call uint32, body []byte) *Buffer {
+	b := begin(kind, call, "", len(body))
+	b.Bytes = append(b.Bytes, body...)
+	return b
+}
+
+// begin returns all of a frame but its body, for which it has room.
+func begin(kind Kind, call uint32, path string, size int) *Buffer {
 	b := NewBuffer(int64(headerSize + len(path) + size))
 	b.Bytes[0], b.Bytes[pathLengthAt] = byte(kind), byte(len(path))
 	binary.BigEndian.PutUint32(b.Bytes[callAt:], call)
 	binary.BigEndian.PutUint32(b.Bytes[sizeAt:], uint32(size))
-	var err error
-	b.Bytes, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(append(b.Bytes[:headerSize], path...), body)
-	return b, err
+	b.Bytes = append(b.Bytes[:headerSize], path...)
+	return b
 }
 
 // Signal returns a frame that has neither path nor body.
-func Signal(kind Kind, call uint32) *Buffer {
-	b, _ := Encode(kind, call, "", nil) // only a path or a body can fail
-	return b
-}
+func Signal(kind Kind, call uint32) *Buffer { return Wrap(kind, call, nil) }
 
 // Reader reads frames. It has no buffer, since TLS has one.
 type Reader struct {

@@ -392,8 +392,10 @@ type StreamBulletinsRequest struct {
 	// As in AskRequest.
 	KnownGeneration uint64 `protobuf:"varint,2,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
 	KnownRelays     uint64 `protobuf:"varint,3,opt,name=known_relays,json=knownRelays,proto3" json:"known_relays,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If a host with weight gives this, its connection has that host's own share of the server, and not its address's.
+	Presence      *Presence `protobuf:"bytes,15,opt,name=presence,proto3" json:"presence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamBulletinsRequest) Reset() {
@@ -447,6 +449,67 @@ func (x *StreamBulletinsRequest) GetKnownRelays() uint64 {
 	return 0
 }
 
+func (x *StreamBulletinsRequest) GetPresence() *Presence {
+	if x != nil {
+		return x.Presence
+	}
+	return nil
+}
+
+// Shows one server whose a connection is. It is of no use at any other.
+type Presence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  []byte                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// By the host's own key.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Presence) Reset() {
+	*x = Presence{}
+	mi := &file_assay_v1_bulletin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Presence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Presence) ProtoMessage() {}
+
+func (x *Presence) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_bulletin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Presence.ProtoReflect.Descriptor instead.
+func (*Presence) Descriptor() ([]byte, []int) {
+	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Presence) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *Presence) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type StreamBulletinsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Bulletin *Bulletin              `protobuf:"bytes,1,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
@@ -461,7 +524,7 @@ type StreamBulletinsResponse struct {
 
 func (x *StreamBulletinsResponse) Reset() {
 	*x = StreamBulletinsResponse{}
-	mi := &file_assay_v1_bulletin_proto_msgTypes[6]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +536,7 @@ func (x *StreamBulletinsResponse) String() string {
 func (*StreamBulletinsResponse) ProtoMessage() {}
 
 func (x *StreamBulletinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_bulletin_proto_msgTypes[6]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +549,7 @@ func (x *StreamBulletinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBulletinsResponse.ProtoReflect.Descriptor instead.
 func (*StreamBulletinsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{6}
+	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamBulletinsResponse) GetBulletin() *Bulletin {
@@ -529,7 +592,7 @@ type ReadClocksRequest struct {
 
 func (x *ReadClocksRequest) Reset() {
 	*x = ReadClocksRequest{}
-	mi := &file_assay_v1_bulletin_proto_msgTypes[7]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +604,7 @@ func (x *ReadClocksRequest) String() string {
 func (*ReadClocksRequest) ProtoMessage() {}
 
 func (x *ReadClocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_bulletin_proto_msgTypes[7]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +617,7 @@ func (x *ReadClocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClocksRequest.ProtoReflect.Descriptor instead.
 func (*ReadClocksRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadClocksRequest) GetNonce() []byte {
@@ -585,7 +648,7 @@ type ReadClocksResponse struct {
 
 func (x *ReadClocksResponse) Reset() {
 	*x = ReadClocksResponse{}
-	mi := &file_assay_v1_bulletin_proto_msgTypes[8]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +660,7 @@ func (x *ReadClocksResponse) String() string {
 func (*ReadClocksResponse) ProtoMessage() {}
 
 func (x *ReadClocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_bulletin_proto_msgTypes[8]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +673,7 @@ func (x *ReadClocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClocksResponse.ProtoReflect.Descriptor instead.
 func (*ReadClocksResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadClocksResponse) GetReadings() []*ClockReading {
@@ -651,7 +714,7 @@ type FollowSignerRequest struct {
 
 func (x *FollowSignerRequest) Reset() {
 	*x = FollowSignerRequest{}
-	mi := &file_assay_v1_bulletin_proto_msgTypes[9]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +726,7 @@ func (x *FollowSignerRequest) String() string {
 func (*FollowSignerRequest) ProtoMessage() {}
 
 func (x *FollowSignerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_bulletin_proto_msgTypes[9]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +739,7 @@ func (x *FollowSignerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowSignerRequest.ProtoReflect.Descriptor instead.
 func (*FollowSignerRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FollowSignerRequest) GetToken() []byte {
@@ -698,7 +761,7 @@ type FollowSignerResponse struct {
 
 func (x *FollowSignerResponse) Reset() {
 	*x = FollowSignerResponse{}
-	mi := &file_assay_v1_bulletin_proto_msgTypes[10]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +773,7 @@ func (x *FollowSignerResponse) String() string {
 func (*FollowSignerResponse) ProtoMessage() {}
 
 func (x *FollowSignerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_bulletin_proto_msgTypes[10]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +786,7 @@ func (x *FollowSignerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowSignerResponse.ProtoReflect.Descriptor instead.
 func (*FollowSignerResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FollowSignerResponse) GetBulletins() []*Bulletin {
@@ -752,7 +815,7 @@ type SignClockRequest struct {
 
 func (x *SignClockRequest) Reset() {
 	*x = SignClockRequest{}
-	mi := &file_assay_v1_bulletin_proto_msgTypes[11]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +827,7 @@ func (x *SignClockRequest) String() string {
 func (*SignClockRequest) ProtoMessage() {}
 
 func (x *SignClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_bulletin_proto_msgTypes[11]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +840,7 @@ func (x *SignClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignClockRequest.ProtoReflect.Descriptor instead.
 func (*SignClockRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignClockRequest) GetToken() []byte {
@@ -803,7 +866,7 @@ type SignClockResponse struct {
 
 func (x *SignClockResponse) Reset() {
 	*x = SignClockResponse{}
-	mi := &file_assay_v1_bulletin_proto_msgTypes[12]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +878,7 @@ func (x *SignClockResponse) String() string {
 func (*SignClockResponse) ProtoMessage() {}
 
 func (x *SignClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_bulletin_proto_msgTypes[12]
+	mi := &file_assay_v1_bulletin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +891,7 @@ func (x *SignClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignClockResponse.ProtoReflect.Descriptor instead.
 func (*SignClockResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_bulletin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SignClockResponse) GetReading() *ClockReading {
@@ -875,11 +938,15 @@ const file_assay_v1_bulletin_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\rR\x05ageMs\"\x7f\n" +
+	"\x06age_ms\x18\x06 \x01(\rR\x05ageMs\"\xaf\x01\n" +
 	"\x16StreamBulletinsRequest\x12\x17\n" +
 	"\abeat_ms\x18\x01 \x01(\x03R\x06beatMs\x12)\n" +
 	"\x10known_generation\x18\x02 \x01(\x04R\x0fknownGeneration\x12!\n" +
-	"\fknown_relays\x18\x03 \x01(\x04R\vknownRelays\"\xb4\x01\n" +
+	"\fknown_relays\x18\x03 \x01(\x04R\vknownRelays\x12.\n" +
+	"\bpresence\x18\x0f \x01(\v2\x12.assay.v1.PresenceR\bpresence\"<\n" +
+	"\bPresence\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\fR\x04host\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb4\x01\n" +
 	"\x17StreamBulletinsResponse\x12.\n" +
 	"\bbulletin\x18\x01 \x01(\v2\x12.assay.v1.BulletinR\bbulletin\x12\x12\n" +
 	"\x04news\x18\x02 \x01(\fR\x04news\x12(\n" +
@@ -923,7 +990,7 @@ func file_assay_v1_bulletin_proto_rawDescGZIP() []byte {
 	return file_assay_v1_bulletin_proto_rawDescData
 }
 
-var file_assay_v1_bulletin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_assay_v1_bulletin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_assay_v1_bulletin_proto_goTypes = []any{
 	(*Bulletin)(nil),                // 0: assay.v1.Bulletin
 	(*KeeperSignature)(nil),         // 1: assay.v1.KeeperSignature
@@ -931,41 +998,43 @@ var file_assay_v1_bulletin_proto_goTypes = []any{
 	(*Acknowledgement)(nil),         // 3: assay.v1.Acknowledgement
 	(*ClockReading)(nil),            // 4: assay.v1.ClockReading
 	(*StreamBulletinsRequest)(nil),  // 5: assay.v1.StreamBulletinsRequest
-	(*StreamBulletinsResponse)(nil), // 6: assay.v1.StreamBulletinsResponse
-	(*ReadClocksRequest)(nil),       // 7: assay.v1.ReadClocksRequest
-	(*ReadClocksResponse)(nil),      // 8: assay.v1.ReadClocksResponse
-	(*FollowSignerRequest)(nil),     // 9: assay.v1.FollowSignerRequest
-	(*FollowSignerResponse)(nil),    // 10: assay.v1.FollowSignerResponse
-	(*SignClockRequest)(nil),        // 11: assay.v1.SignClockRequest
-	(*SignClockResponse)(nil),       // 12: assay.v1.SignClockResponse
-	(*Epoch)(nil),                   // 13: assay.v1.Epoch
-	(*Roster)(nil),                  // 14: assay.v1.Roster
-	(*RelayList)(nil),               // 15: assay.v1.RelayList
+	(*Presence)(nil),                // 6: assay.v1.Presence
+	(*StreamBulletinsResponse)(nil), // 7: assay.v1.StreamBulletinsResponse
+	(*ReadClocksRequest)(nil),       // 8: assay.v1.ReadClocksRequest
+	(*ReadClocksResponse)(nil),      // 9: assay.v1.ReadClocksResponse
+	(*FollowSignerRequest)(nil),     // 10: assay.v1.FollowSignerRequest
+	(*FollowSignerResponse)(nil),    // 11: assay.v1.FollowSignerResponse
+	(*SignClockRequest)(nil),        // 12: assay.v1.SignClockRequest
+	(*SignClockResponse)(nil),       // 13: assay.v1.SignClockResponse
+	(*Epoch)(nil),                   // 14: assay.v1.Epoch
+	(*Roster)(nil),                  // 15: assay.v1.Roster
+	(*RelayList)(nil),               // 16: assay.v1.RelayList
 }
 var file_assay_v1_bulletin_proto_depIdxs = []int32{
 	1,  // 0: assay.v1.Bulletin.signatures:type_name -> assay.v1.KeeperSignature
-	13, // 1: assay.v1.News.epoch:type_name -> assay.v1.Epoch
+	14, // 1: assay.v1.News.epoch:type_name -> assay.v1.Epoch
 	0,  // 2: assay.v1.Acknowledgement.bulletin:type_name -> assay.v1.Bulletin
-	0,  // 3: assay.v1.StreamBulletinsResponse.bulletin:type_name -> assay.v1.Bulletin
-	14, // 4: assay.v1.StreamBulletinsResponse.roster:type_name -> assay.v1.Roster
-	15, // 5: assay.v1.StreamBulletinsResponse.relays:type_name -> assay.v1.RelayList
-	4,  // 6: assay.v1.ReadClocksResponse.readings:type_name -> assay.v1.ClockReading
-	14, // 7: assay.v1.ReadClocksResponse.roster:type_name -> assay.v1.Roster
-	0,  // 8: assay.v1.FollowSignerResponse.bulletins:type_name -> assay.v1.Bulletin
-	4,  // 9: assay.v1.SignClockResponse.reading:type_name -> assay.v1.ClockReading
-	5,  // 10: assay.v1.BulletinService.StreamBulletins:input_type -> assay.v1.StreamBulletinsRequest
-	7,  // 11: assay.v1.BulletinService.ReadClocks:input_type -> assay.v1.ReadClocksRequest
-	9,  // 12: assay.v1.SignerService.FollowSigner:input_type -> assay.v1.FollowSignerRequest
-	11, // 13: assay.v1.SignerService.SignClock:input_type -> assay.v1.SignClockRequest
-	6,  // 14: assay.v1.BulletinService.StreamBulletins:output_type -> assay.v1.StreamBulletinsResponse
-	8,  // 15: assay.v1.BulletinService.ReadClocks:output_type -> assay.v1.ReadClocksResponse
-	10, // 16: assay.v1.SignerService.FollowSigner:output_type -> assay.v1.FollowSignerResponse
-	12, // 17: assay.v1.SignerService.SignClock:output_type -> assay.v1.SignClockResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 3: assay.v1.StreamBulletinsRequest.presence:type_name -> assay.v1.Presence
+	0,  // 4: assay.v1.StreamBulletinsResponse.bulletin:type_name -> assay.v1.Bulletin
+	15, // 5: assay.v1.StreamBulletinsResponse.roster:type_name -> assay.v1.Roster
+	16, // 6: assay.v1.StreamBulletinsResponse.relays:type_name -> assay.v1.RelayList
+	4,  // 7: assay.v1.ReadClocksResponse.readings:type_name -> assay.v1.ClockReading
+	15, // 8: assay.v1.ReadClocksResponse.roster:type_name -> assay.v1.Roster
+	0,  // 9: assay.v1.FollowSignerResponse.bulletins:type_name -> assay.v1.Bulletin
+	4,  // 10: assay.v1.SignClockResponse.reading:type_name -> assay.v1.ClockReading
+	5,  // 11: assay.v1.BulletinService.StreamBulletins:input_type -> assay.v1.StreamBulletinsRequest
+	8,  // 12: assay.v1.BulletinService.ReadClocks:input_type -> assay.v1.ReadClocksRequest
+	10, // 13: assay.v1.SignerService.FollowSigner:input_type -> assay.v1.FollowSignerRequest
+	12, // 14: assay.v1.SignerService.SignClock:input_type -> assay.v1.SignClockRequest
+	7,  // 15: assay.v1.BulletinService.StreamBulletins:output_type -> assay.v1.StreamBulletinsResponse
+	9,  // 16: assay.v1.BulletinService.ReadClocks:output_type -> assay.v1.ReadClocksResponse
+	11, // 17: assay.v1.SignerService.FollowSigner:output_type -> assay.v1.FollowSignerResponse
+	13, // 18: assay.v1.SignerService.SignClock:output_type -> assay.v1.SignClockResponse
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_bulletin_proto_init() }
@@ -980,7 +1049,7 @@ func file_assay_v1_bulletin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_bulletin_proto_rawDesc), len(file_assay_v1_bulletin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,0 +1,162 @@
+package serve
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/wire/bulletins"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// audience is a server's streams of bulletins. None has a timer, and one in frames has no goroutine either. It is safe for concurrent use.
+type audience struct {
+	mu      sync.Mutex
+	members []*member
+	// beatsAt has when each member's next beat is due, in Unix nanoseconds. A revision does not move
+	// that: all beats would then fall together, and in a work phase of a minute on the seal.
+	beatsAt []int64
+}
+
+// member is one stream.
+type member struct {
+	// push sends an issue. It may wait for the client.
+	push func(*issue)
+	beat time.Duration
+	// place is where it stands in the audience's lists.
+	place int
+}
+
+// join adds a stream, until leave is called. A push may still follow that.
+func (a *audience) join(beat time.Duration, push func(*issue)) (leave func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	m := &member{push: push, beat: beat, place: len(a.members)}
+	a.members, a.beatsAt = append(a.members, m), append(a.beatsAt, time.Now().Add(beat).UnixNano())
+	return func() { a.remove(m) }
+}
+
+func (a *audience) remove(m *member) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	last := len(a.members) - 1
+	a.members[last].place = m.place
+	a.members[m.place], a.beatsAt[m.place] = a.members[last], a.beatsAt[last]
+	a.members, a.beatsAt = slices.Delete(a.members, last, last+1), a.beatsAt[:last]
+}
+
+func (a *audience) everyone() []*member {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return slices.Clone(a.members)
+}
+
+// dueForBeat returns the members whose beat is due, and sets their next.
+func (a *audience) dueForBeat(now time.Time) (due []*member) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	nowNs := now.UnixNano()
+	for place, at := range a.beatsAt {
+		if at <= nowNs {
+			m := a.members[place]
+			due = append(due, m)
+			a.beatsAt[place] = nowNs + int64(m.beat) - (nowNs-at)%int64(m.beat)
+		}
+	}
+	return due
+}
+
+// tell pushes an issue to some members in the background, with one loop for each core that is free.
+//
+// Each loop first starts another, which can run only once a core is free or a loop waits for its client.
+// So a client that does not read holds up no other, and none needs a goroutine of its own.
+func tell(members []*member, news *issue) {
+	var taken atomic.Int64
+	var loop func()
+	loop = func() {
+		if taken.Load() >= int64(len(members)) {
+			return
+		}
+		go loop()
+		for next := taken.Add(1); next <= int64(len(members)); next = taken.Add(1) {
+			members[next-1].push(news)
+		}
+	}
+	if len(members) > 0 {
+		go loop()
+	}
+}
+
+// issue is what streams are sent at one moment. Those that have heard the same before share one encoding of it.
+type issue struct {
+	latest *bulletins.Confirmed
+	roster *pb.Roster
+	relays *pb.RelayList
+	// editions has one for each set of the parts that a stream may lack.
+	editions [lacksAll + 1]edition
+}
+
+// The parts that go only to a stream that lacks them.
+const (
+	lacksNews = 1 << iota
+	lacksRoster
+	lacksRelays
+	lacksAll = lacksNews | lacksRoster | lacksRelays
+)
+
+// edition is a message, and its binary form. Neither may be changed.
+type edition struct {
+	made    sync.Once
+	message *pb.StreamBulletinsResponse
+	encoded []byte
+}
+
+// heard is what one stream's client has.
+type heard struct {
+	index              uint64
+	newsHash           []byte
+	generation, relays uint64
+}
+
+func heardBy(r *pb.StreamBulletinsRequest) heard {
+	return heard{generation: r.GetKnownGeneration(), relays: r.GetKnownRelays()}
+}
+
+// after returns the edition for a stream, and notes that it has been sent.
+func (i *issue) after(h *heard) *edition {
+	lacks := 0
+	h.index = i.latest.Bulletin.GetIndex()
+	if hash := i.latest.Bulletin.GetNewsHash(); !bytes.Equal(hash, h.newsHash) {
+		lacks, h.newsHash = lacks|lacksNews, hash
+	}
+	if i.roster != nil && i.roster.GetGeneration() != h.generation {
+		lacks, h.generation = lacks|lacksRoster, i.roster.GetGeneration()
+	}
+	if i.relays.GetGeneration() > h.relays {
+		lacks, h.relays = lacks|lacksRelays, i.relays.GetGeneration()
+	}
+	e := &i.editions[lacks]
+	e.made.Do(func() {
+		e.message = i.message(lacks)
+		e.encoded, _ = proto.Marshal(e.message) // its parts were decoded, so they can be encoded
+	})
+	return e
+}
+
+func (i *issue) message(lacks int) *pb.StreamBulletinsResponse {
+	message := &pb.StreamBulletinsResponse{Bulletin: i.latest.Bulletin}
+	if lacks&lacksNews != 0 {
+		message.News = i.latest.Encoded
+	}
+	if lacks&lacksRoster != 0 {
+		message.Roster = i.roster
+	}
+	if lacks&lacksRelays != 0 {
+		message.Relays = i.relays
+	}
+	return message
+}

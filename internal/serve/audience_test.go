@@ -1,0 +1,167 @@
+package serve
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"runtime"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/wire/bulletins"
+	"kestrelgrid.example/assay/internal/wire/frames"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func signerOf(seed byte) protocol.Signer {
+	return protocol.Signer{Network: []byte("network"), Key: ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))}
+}
+
+var loneKeeper, weightyHost = signerOf(1), signerOf(2)
+
+// newsroom is a server of bulletins, in a network of one keeper.
+type newsroom struct {
+	*fixture
+	service  *Bulletins
+	revision uint64
+}
+
+func newNewsroom(t testing.TB, memory int64) *newsroom {
+	roster := &pb.Roster{Keepers: []*pb.Keeper{{Id: 1, Key: loneKeeper.Public()}}}
+	n := &newsroom{service: &Bulletins{
+		Signers:      &bulletins.Signers{Board: &bulletins.Board{Network: loneKeeper.Network, Roster: func() *pb.Roster { return roster }}},
+		Followed:     func() (*pb.Roster, *pb.RelayList) { return nil, nil },
+		PresenceHash: []byte("this server"), HasWeight: func(host []byte) bool { return bytes.Equal(host, weightyHost.Public()) },
+	}}
+	n.revise()
+	n.fixture = newFixtureOf(t, memory, api.UnimplementedRecordServiceHandler{}, n.service.Register)
+	return n
+}
+
+// revise publishes a new revision, whose news are about as large as a real epoch's.
+func (n *newsroom) revise() {
+	n.revision++
+	news := get(proto.Marshal(&pb.News{Epoch: &pb.Epoch{Revision: n.revision, Challenge: make([]byte, 500)}}))
+	hash := sha256.Sum256(news)
+	b := &pb.Bulletin{Index: n.revision, NewsHash: hash[:]}
+	b.Signatures = []*pb.KeeperSignature{{Keeper: 1, Signature: loneKeeper.Sign(protocol.BulletinHash(loneKeeper.Network, b))}}
+	n.service.Signers.Board.Add(1, []*pb.Bulletin{b}, news)
+}
+
+// subscribe opens a stream on a new connection, and returns what reads its next frame.
+func (n *newsroom) subscribe(request *pb.StreamBulletinsRequest) (next func() (frames.Kind, []byte), hangUp func()) {
+	conn := n.dialFrames()
+	get(conn.Write(get(frames.Encode(frames.Call, 7, api.BulletinServiceStreamBulletinsProcedure, request)).Bytes))
+	reader := &frames.Reader{From: conn}
+	return func() (frames.Kind, []byte) {
+		h := get(reader.Next())
+		return h.Kind, get(reader.Body(h)).Bytes
+	}, func() { get(0, conn.Close()) }
+}
+
+func TestAStreamInFramesHoldsNoRoomAndGetsEachRevision(t *testing.T) {
+	t.Parallel()
+	n := newNewsroom(t, 64*mib)
+	next, hangUp := n.subscribe(new(pb.StreamBulletinsRequest))
+	for range 3 {
+		message := new(pb.StreamBulletinsResponse)
+		for message.GetBulletin().GetIndex() < n.revision {
+			_, body := next()
+			get(0, proto.Unmarshal(body, message))
+		}
+		get(bulletins.ReadNews(message.GetBulletin(), message.GetNews()))
+		n.revise()
+	}
+	if used := n.memory.Used(); used > 0 {
+		t.Errorf("it holds %d bytes", used)
+	}
+	hangUp()
+	n.until("the stream is forgotten", func() bool { return len(n.service.audience.everyone()) == 0 })
+}
+
+func TestOnlyAHostWithWeightMakesItsConnectionKnown(t *testing.T) {
+	t.Parallel()
+	n, stranger := newNewsroom(t, 64*mib), signerOf(3)
+	for _, c := range []struct {
+		name     string
+		presence *pb.Presence
+		answer   frames.Kind
+		known    int
+	}{
+		{"nobody", nil, frames.Part, 0},
+		{"a key with no weight", &pb.Presence{Host: stranger.Public(), Signature: stranger.Sign(n.service.PresenceHash)}, frames.Part, 0},
+		{"another's name", &pb.Presence{Host: weightyHost.Public(), Signature: stranger.Sign(n.service.PresenceHash)}, frames.Refusal, 0},
+		{"another server's", &pb.Presence{Host: weightyHost.Public(), Signature: weightyHost.Sign([]byte("that server"))}, frames.Refusal, 0},
+		{"the host", &pb.Presence{Host: weightyHost.Public(), Signature: weightyHost.Sign(n.service.PresenceHash)}, frames.Part, 1},
+	} {
+		next, _ := n.subscribe(&pb.StreamBulletinsRequest{Presence: c.presence})
+		if kind, _ := next(); kind != c.answer || n.KnownKeys() != c.known {
+			t.Errorf("%s got a frame of kind %d, and %d keys are known", c.name, kind, n.KnownKeys())
+		}
+	}
+}
+
+func TestClientsThatDoNotReadHoldUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all audience
+		deaf, told := make(chan struct{}), 4*runtime.GOMAXPROCS(0)
+		heard := make(chan struct{}, told)
+		defer close(deaf)
+		for range told {
+			all.join(time.Second, func(*issue) { <-deaf })
+			all.join(time.Second, func(*issue) { heard <- struct{}{} })
+		}
+		tell(all.everyone(), nil)
+		synctest.Wait()
+		if len(heard) != told {
+			t.Errorf("%d of %d have heard", len(heard), told)
+		}
+	})
+}
+
+func TestEachStreamKeepsItsOwnBeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all audience
+		var beats [3]int
+		leave := all.join(time.Second, func(*issue) { beats[0]++ })
+		all.join(2*time.Second, func(*issue) { beats[1]++ })
+		all.join(15*time.Second, func(*issue) { beats[2]++ })
+		const step = 700 * time.Millisecond
+		for i := range 100 {
+			time.Sleep(step)
+			if i == 50 {
+				leave()
+			}
+			for _, m := range all.dueForBeat(time.Now()) {
+				m.push(nil)
+			}
+		}
+		if beats != [...]int{35, 35, 4} {
+			t.Errorf("in 70 s they had %v beats", beats)
+		}
+	})
+}
+
+// BenchmarkPushingARevision times the writes to a relay's streams over loopback, with the kernel's delivery. Run it with -cpu 1 for a core's rate.
+func BenchmarkPushingARevision(b *testing.B) {
+	const streams = 5000
+	n := newNewsroom(b, 4096*mib)
+	for range streams {
+		next, _ := n.subscribe(&pb.StreamBulletinsRequest{BeatMs: MaxWait.Milliseconds()})
+		next()
+	}
+	var told sync.WaitGroup
+	n.service.audience.join(time.Hour, func(*issue) { told.Done() })
+	for b.Loop() {
+		told.Add(1)
+		n.revise()
+		told.Wait()
+	}
+	b.ReportMetric(float64(b.N*streams)/b.Elapsed().Seconds(), "streams/s")
+}
