@@ -29,7 +29,7 @@ var layers = [][]string{
 }
 
 // labCommands are the files of the program that play test networks, and so may import the lab.
-var labCommands = regexp.MustCompile(`^cmd/assay/(check|demo|keeperfaults|observe|run|soak|stage|swarm)\.go$`)
+var labCommands = regexp.MustCompile(`^cmd/assay/(check|demo|observe|run|serverfaults|soak|stage|swarm)\.go$`)
 
 // servesTests reports whether a package is a helper of tests, as ledger/ledgertest is.
 func servesTests(pkg string) bool {

@@ -17,6 +17,7 @@ type relayFlags struct {
 	network                     *networkFile
 	keys, listen, memory, pprof string
 	logs                        *logging
+	faults                      relayFaults
 }
 
 func init() { root.AddCommand(relayCommand()) }
@@ -40,6 +41,7 @@ time. It prints one line once it serves.`,
 	flags.StringVar(&f.listen, "listen", "", "`HOST:PORT` for the API (default: its address in the network file)")
 	flags.StringVar(&f.memory, "memory", "", "the relay's memory limit, a `size` such as 4GiB (default: three quarters of the machine's or container's)")
 	flags.StringVar(&f.pprof, "pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")
+	f.faults.addFlags(cmd)
 	configFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("keys"))
 	return cmd
@@ -59,6 +61,10 @@ func (f *relayFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	listener, err := listen.At(cmd.Context(), f.listen, protocol.FindRelay(config.Network.GetRelays(), r.ID()).GetAddress())
+	if err != nil {
+		return err
+	}
+	listener, err = f.faults.apply(cmd.Context(), config.Keys, listener)
 	if err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ func (s *framedStream) push(news *issue) {
 		if news.latest.Bulletin.GetIndex() < s.heard.index {
 			continue
 		}
-		frame := frames.Wrap(frames.Part, s.number, news.after(&s.heard).encoded)
+		frame := frames.Wrap(frames.Part, s.number, "", news.after(&s.heard).encoded)
 		s.connection.client.Charge(messageWork + time.Duration(len(frame.Bytes))*byteWork)
 		s.connection.write(frame, s.call.hold)
 		s.call.hold.Resume()

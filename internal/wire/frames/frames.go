@@ -84,9 +84,9 @@ func Encode(kind Kind, call uint32, path string, body proto.Message) (*Buffer, e
 	return b, err
 }
 
-// Wrap returns a frame with no path, whose body is encoded already.
-func Wrap(kind Kind, call uint32, body []byte) *Buffer {
-	b := begin(kind, call, "", len(body))
+// Wrap is Encode for a body that is encoded already. It and the path must fit a frame.
+func Wrap(kind Kind, call uint32, path string, body []byte) *Buffer {
+	b := begin(kind, call, path, len(body))
 	b.Bytes = append(b.Bytes, body...)
 	return b
 }
@@ -102,7 +102,7 @@ func begin(kind Kind, call uint32, path string, size int) *Buffer {
 }
 
 // Signal returns a frame that has neither path nor body.
-func Signal(kind Kind, call uint32) *Buffer { return Wrap(kind, call, nil) }
+func Signal(kind Kind, call uint32) *Buffer { return Wrap(kind, call, "", nil) }
 
 // Reader reads frames. It has no buffer, since TLS has one.
 type Reader struct {

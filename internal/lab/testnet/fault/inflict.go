@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/assay/internal/lab/testnet/meddle"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
@@ -49,6 +50,12 @@ func effect(index int, f scenario.Fault) (begin, end func(*Member) error) {
 		return stalling(stall.Disk)
 	case scenario.HangLoop:
 		return stalling(stall.Loop)
+	case scenario.DropPosts:
+		return stalling(meddle.DropPosts)
+	case scenario.HoldNews:
+		return stalling(meddle.HoldNews)
+	case scenario.ForgeNews:
+		return stalling(meddle.ForgeNews)
 	}
 	kill := func(m *Member) error {
 		m.Kill()

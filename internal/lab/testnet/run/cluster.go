@@ -69,12 +69,16 @@ func (c *cluster) startKeeper(ctx context.Context, id uint64, args []string) err
 // startRelay starts a relay, and waits until it serves.
 func (c *cluster) startRelay(ctx context.Context, id uint64, args []string) error {
 	spec := c.spec(pki.RelayName(id), args, 0)
+	parts := &stall.Switch{Dir: c.Folder.Join("stalls", pki.RelayName(id))}
+	if c.Scenario.Strikes(false, scenario.Action.Meddles) {
+		spec.Args = append(spec.Args, "--stall-dir", parts.Dir)
+	}
 	spec.Env = shareOfCores(1 / float64(c.Scenario.Relays))
 	node, err := c.startNode(pki.RelayName(id), spec)
 	if err != nil {
 		return err
 	}
-	c.relays = append(c.relays, &fault.Member{Node: node})
+	c.relays = append(c.relays, &fault.Member{Node: node, Parts: parts})
 	return node.Ready(ctx)
 }
 

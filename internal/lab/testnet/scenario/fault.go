@@ -38,9 +38,20 @@ const (
 	Isolate  Action = "isolate"
 )
 
+// What a faulty relay does, while it serves all else.
+const (
+	DropPosts Action = "drop_posts"
+	HoldNews  Action = "hold_news"
+	ForgeNews Action = "forge_news"
+)
+
 var actions = []Action{
 	Kill, Pause, Partition, Wipe, Rollback, Skew, Delay, Loss, Mute, MissRemoval, BlockLog, CloseLog, HangLoop, HangDisk, Starve, Isolate,
+	DropPosts, HoldNews, ForgeNews,
 }
+
+// Meddles reports whether the action makes a relay faulty.
+func (a Action) Meddles() bool { return a == DropPosts || a == HoldNews || a == ForgeNews }
 
 // SpoilsDisk reports whether the target comes back without data that it had.
 func (a Action) SpoilsDisk() bool { return a == Wipe || a == Rollback }
@@ -121,8 +132,10 @@ func (f Fault) check(s *Scenario) error {
 		return errors.New("a lone keeper has no follower")
 	case f.Target.Kind == Relay && s.Relays == 0:
 		return errors.New(`the target "relay" needs relays`)
-	case f.Target.Kind == Relay && a != Kill && a != Pause && a != Starve:
-		return fmt.Errorf("a relay takes kill, pause or starve, not %s", a)
+	case f.Target.Kind == Relay && a != Kill && a != Pause && a != Starve && !a.Meddles():
+		return fmt.Errorf("a relay takes kill, pause, starve, %s, %s or %s, not %s", DropPosts, HoldNews, ForgeNews, a)
+	case f.Target.Kind != Relay && a.Meddles():
+		return fmt.Errorf("%s takes only a relay", a)
 	case a == Isolate && !f.OnHosts() && s.Relays > 0:
 		return errors.New("a keeper cannot be isolated from relays; use partition, or no relays")
 	case a.SpoilsDisk() && !f.Target.oneKeeper():

@@ -5,6 +5,9 @@ import "math/rand/v2"
 // The longest faults of a bad day, in milliseconds. Those that stop the record are the shorter.
 const longestFaultMs, longestOutageMs = 25_000, 8000
 
+// From this seed on, a bad day's faults are aimed: at the very moment of the challenge or the closing notes, and also by a faulty relay.
+const firstAimedSeed = 101
+
 // GenerateBadDay returns the random schedule that a seed stands for, in which only keepers and relays fail.
 // A few dozen uneven hosts work for a minute in each of two epochs. Most faults come just as the challenge or the last claims do.
 func GenerateBadDay(seed int64) *Scenario {
@@ -31,6 +34,10 @@ func draftBadDay(seed int64, rng *rand.Rand) *Scenario {
 		s.Groups = append(s.Groups, Group{Behaviour: Silent, WeightShare: 0.25})
 	}
 	for epoch := uint64(1); epoch <= s.Epochs; epoch++ {
+		if seed >= firstAimedSeed {
+			s.Faults = append(s.Faults, draftAimedFaults(s, epoch, rng)...)
+			continue
+		}
 		for range 1 + rng.IntN(2) {
 			s.Faults = append(s.Faults, draftServerFaults(epoch, s.Relays > 0, rng)...)
 		}
@@ -65,6 +72,25 @@ func draftServerFaults(epoch uint64, relays bool, rng *rand.Rand) []Fault {
 	}
 	if f.Target.Kind == Majority {
 		f.For = new(between(rng, 500, longestOutageMs))
+	}
+	return []Fault{f}
+}
+
+// draftAimedFaults returns a frozen site, or a relay that dies or is faulty, as the challenge or the last notes pass.
+func draftAimedFaults(s *Scenario, epoch uint64, rng *rand.Rand) []Fault {
+	f := Fault{
+		Epoch: epoch, Action: choice(rng, Pause, Kill, DropPosts, HoldNews, ForgeNews), Target: Target{Kind: Relay},
+		For: new(between(rng, 5000, longestFaultMs)), At: Moment{Seal, between(rng, -800, 0).Duration},
+	}
+	// The first challenge cannot be foreseen, and a fault that was early for it would be over by then.
+	if epoch > 1 && rng.IntN(2) == 0 {
+		f.At = Moment{Work, between(rng, -300, 100).Duration}
+	}
+	if f.Action.Meddles() {
+		f.At.Offset -= between(rng, 0, 4000).Duration
+	}
+	if f.Action == Pause {
+		return siteLoss(f, s.Relays > 0)
 	}
 	return []Fault{f}
 }

@@ -275,10 +275,28 @@ func TestGeneratedSchedulesRepeatAndCoverEveryAction(t *testing.T) {
 			}
 		}
 	}
-	const keepersOnly = 3     // wipe, rollback and skew
-	plain := len(actions) - 2 // only GenerateMajority has mute and miss_removal
+	const keepersOnly = 3         // wipe, rollback and skew
+	plain := len(actions) - 2 - 3 // only GenerateMajority has mute and miss_removal, and only a bad day a faulty relay
 	if len(onKeepers) != plain || len(onHosts) != plain-keepersOnly || len(targets) != 5 {
 		t.Errorf("covered only %v on keepers, %v on hosts and %v", onKeepers, onHosts, targets)
+	}
+}
+
+func TestAimedBadDaysHaveEachFaultOfARelayAtTheChallengeAndAtTheSeal(t *testing.T) {
+	type aim struct {
+		action Action
+		at     Anchor
+	}
+	aims := map[aim]bool{}
+	for seed := range int64(50) {
+		for _, f := range GenerateBadDay(firstAimedSeed + seed).Faults {
+			if f.Target.Kind == Relay {
+				aims[aim{f.Action, f.At.Anchor}] = true
+			}
+		}
+	}
+	if len(aims) != 2*len([]Action{Kill, Pause, DropPosts, HoldNews, ForgeNews}) {
+		t.Errorf("covered only %v", aims)
 	}
 }
 

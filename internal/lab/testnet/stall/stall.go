@@ -60,13 +60,15 @@ func (s *Switch) Release(part Part) error {
 // Waiter returns a function that blocks while a part is stalled. Once ctx has
 // ended it blocks no more, so that the process can stop.
 func Waiter(ctx context.Context, dir string, part Part) (wait func()) {
-	path := filepath.Join(dir, string(part))
 	return func() {
-		for ctx.Err() == nil {
-			if _, err := os.Stat(path); err != nil {
-				return
-			}
+		for ctx.Err() == nil && Stalled(dir, part) {
 			time.Sleep(pollInterval)
 		}
 	}
+}
+
+// Stalled reports whether a stall folder has a part's file.
+func Stalled(dir string, part Part) bool {
+	_, err := os.Stat(filepath.Join(dir, string(part)))
+	return err == nil
 }

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/lab/testnet/fault"
+	"kestrelgrid.example/assay/internal/lab/testnet/meddle"
 	"kestrelgrid.example/assay/internal/lab/testnet/monitor"
 	"kestrelgrid.example/assay/internal/lab/testnet/process"
 	"kestrelgrid.example/assay/internal/lab/testnet/proxy"
@@ -145,10 +146,18 @@ func (w *world) found(data *memdisk.Disk, id uint64) error {
 }
 
 func (w *world) startRelay(listed *pb.Relay) error {
-	m := new(fault.Member)
+	name, keys := pki.RelayName(listed.GetId()), w.Layout.Relay(listed.GetId())
+	m := &fault.Member{Parts: new(stall.Switch)}
+	if w.Scenario.Strikes(false, scenario.Action.Meddles) {
+		m.Parts.Dir = w.Folder.Join("stalls", name)
+	}
 	w.relays = append(w.relays, m)
-	return w.launch(m, pki.RelayName(listed.GetId()), func(p *program, log *slog.Logger) error {
-		r, err := relay.Open(relay.Config{Network: w.Network, Keys: w.Layout.Relay(listed.GetId()), Dial: w.dialer(p, nil), Logger: log})
+	return w.launch(m, name, func(p *program, log *slog.Logger) error {
+		r, err := relay.Open(relay.Config{Network: w.Network, Keys: keys, Dial: w.dialer(p, nil), Logger: log})
+		if err != nil {
+			return err
+		}
+		listener, err := meddle.Listener(p.life, m.Parts.Dir, keys, w.listen(p, listed.GetAddress()))
 		if err != nil {
 			return err
 		}
@@ -159,7 +168,7 @@ func (w *world) startRelay(listed *pb.Relay) error {
 			case <-p.life.Done():
 			}
 		}()
-		return r.Run(p.life, w.listen(p, listed.GetAddress()))
+		return r.Run(p.life, listener)
 	})
 }
 

@@ -111,7 +111,10 @@ func TestHonestHostsLoseNoPay(t *testing.T) {
 		"to their distance":                       {0, 300 * time.Millisecond, ""},
 		"to a relay that freezes before the seal": {2, 100 * time.Millisecond, fault("pause", "relay", "seal-1s")},
 		"to a leader that freezes at the seal":    {0, 100 * time.Millisecond, fault("pause", "leader", "seal-400ms")},
-		"to disks that stall over the seal":       {0, 100 * time.Millisecond, fault("hang_disk", "majority", "seal-600ms")},
+		"to one of two relays that drops posts":   {2, 100 * time.Millisecond, fault("drop_posts", "relay", "seal-3s")},
+		"to a relay that holds and forges news": {2, 100 * time.Millisecond, `{epoch = 1, action = "hold_news", target = "relay", at = "work-1s", for = "30s"},
+			{epoch = 1, action = "forge_news", target = "relay", at = "seal-20s"}`},
+		"to disks that stall over the seal": {0, 100 * time.Millisecond, fault("hang_disk", "majority", "seal-600ms")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

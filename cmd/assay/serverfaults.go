@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"errors"
+	"net"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/lab/testnet/meddle"
 	"kestrelgrid.example/assay/internal/lab/testnet/skew"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
+	"kestrelgrid.example/assay/internal/setup/keys"
 )
 
 // keeperFaults are the hidden flags by which a test network gives a keeper a wrong clock or a disk that hangs.
@@ -24,4 +27,16 @@ func (f *keeperFaults) addFlags(cmd *cobra.Command) {
 func (f *keeperFaults) apply(ctx context.Context, config keeper.Config) keeper.Config {
 	config.Clock = skew.Clock(ctx, f.clockOffsetFile)
 	return stall.Keeper(ctx, f.stallDir, config)
+}
+
+// relayFaults is the hidden flag by which a test network makes a relay faulty.
+type relayFaults struct{ stallDir string }
+
+func (f *relayFaults) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.stallDir, "stall-dir", "", "drop posts, or hold or forge news, as a `folder` says, for tests")
+	cobra.CheckErr(cmd.Flags().MarkHidden("stall-dir"))
+}
+
+func (f *relayFaults) apply(ctx context.Context, folder keys.Folder, listener net.Listener) (net.Listener, error) {
+	return meddle.Listener(ctx, f.stallDir, folder, listener)
 }
