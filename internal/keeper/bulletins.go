@@ -1,11 +1,14 @@
 package keeper
 
 import (
+	"fmt"
 	"net/http"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
+	"kestrelgrid.example/assay/internal/keeper/evidence"
 	"kestrelgrid.example/assay/internal/keeper/signer"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
@@ -19,6 +22,7 @@ import (
 // openBulletins makes the parts that sign each entry, and gather the other keepers' signatures. They use the rest of the keeper only once it runs.
 func (k *Keeper) openBulletins() {
 	board := &bulletins.Board{Network: k.signer.Network, Roster: func() *pb.Roster { return k.core.View().OrderedRoster() }}
+	board.Own, board.OnContradiction = k.ID(), k.reportContradiction
 	k.bulletins = signer.New(signer.Config{
 		ID: k.ID(), Key: k.signer, Board: board,
 		View:          func() *ledger.View { return k.core.View() },
@@ -33,6 +37,20 @@ func (k *Keeper) openBulletins() {
 			}
 			return api.NewSignerServiceClient(k.peers.Client(), peer.URL(keeper, ""), envelope.ClientOptions(bulletins.MaxFeedBytes))
 		},
+	}
+}
+
+// reportContradiction halts the keeper if the others have another entry in its log's place. If they only
+// make something else of the same entry, a release has a bug, and to halt for that could stop all keepers.
+func (k *Keeper) reportContradiction(c bulletins.Contradiction) {
+	others := []uint64{c.Others.GetSignatures()[0].GetKeeper(), c.Others.GetSignatures()[1].GetKeeper()}
+	k.evidence.Add(k.ID(), evidence.Contradicted, func() []byte {
+		k.log.Error("two keepers have signed another outcome of an entry than this one", "index", c.Own.GetIndex(), "keepers", others)
+		proof, _ := proto.Marshal(&pb.FollowSignerResponse{Bulletins: []*pb.Bulletin{c.Own, c.Others}}) // they hold no text
+		return proof
+	})
+	if c.Own.GetStamp() != c.Others.GetStamp() {
+		k.health.Halt(fmt.Errorf("the record has forked: keepers %v have signed another entry %d than this keeper has", others, c.Own.GetIndex()))
 	}
 }
 

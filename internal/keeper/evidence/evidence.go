@@ -22,6 +22,8 @@ type Fault string
 const (
 	TwoHistories Fault = "two-histories"
 	UnsoundBatch Fault = "unsound-batch"
+	// Contradicted names the keeper itself. Its file is a FollowSignerResponse with its own bulletin, and two other keepers' for the same entry.
+	Contradicted Fault = "contradicted"
 )
 
 const (

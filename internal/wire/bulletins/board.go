@@ -1,7 +1,6 @@
 package bulletins
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -25,6 +24,9 @@ type Board struct {
 	Roster  func() *pb.Roster
 	// OnRevision fires when Latest has a new revision that hosts must hear of at once.
 	OnRevision wake.Signal
+	// OnContradiction, if set, is told when two keepers contradict the one with the ID Own. It must not call the Board.
+	Own             uint64
+	OnContradiction func(Contradiction)
 
 	latest atomic.Pointer[Confirmed]
 	onAdd  wake.Signal
@@ -63,6 +65,7 @@ func (b *Board) Add(keeper uint64, bulletins []*pb.Bulletin, news []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.hold(keeper, bulletins, news)
+	b.lookForContradictions(bulletins)
 	// The slower of two keepers has sent last what both have.
 	var ends []*signed
 	for _, own := range b.signed {
@@ -115,10 +118,9 @@ func (b *Board) confirm(wanted *pb.Bulletin) *pb.Bulletin {
 	checker, hash := b.checker(), protocol.BulletinHash(b.Network, wanted)
 	needed := protocol.KeepersForABulletin(len(checker.Roster.GetKeepers()))
 	var alike []*pb.KeeperSignature
-	for keeper, own := range b.signed {
-		at, found := slices.BinarySearchFunc(own, wanted.GetIndex(), func(s *signed, index uint64) int { return cmp.Compare(s.GetIndex(), index) })
-		if found && len(own[at].GetSignatures()) == 1 && bytes.Equal(protocol.BulletinHash(b.Network, own[at].Bulletin), hash) {
-			alike = append(alike, &pb.KeeperSignature{Keeper: keeper, Signature: own[at].GetSignatures()[0].GetSignature()})
+	for keeper := range b.signed {
+		if own := b.signedBy(keeper, wanted.GetIndex()); len(own.GetSignatures()) == 1 && areAlike(own, wanted) {
+			alike = append(alike, &pb.KeeperSignature{Keeper: keeper, Signature: own.GetSignatures()[0].GetSignature()})
 		}
 	}
 	if len(alike) < needed {
