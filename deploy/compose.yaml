@@ -1,4 +1,4 @@
-# Three keepers with a backup, a relay and a host on one machine. docs/deployment.md says how to use it.
+# Six keepers with a backup, a relay and a host on one machine. docs/deployment.md says how to use it.
 name: assay
 
 x-image: &image
@@ -18,7 +18,7 @@ x-keeper: &keeper
   <<: *node
   command: [keeper, --keys, keys, --data, data, --backup, /mnt/backup/record]
   # The default is three quarters of the machine's memory, which these nodes share.
-  environment: {ASSAY_MEMORY: 2GiB}
+  environment: {ASSAY_MEMORY: 1GiB}
 
 services:
   # Founds the network once, and gives each node only its own secrets.
@@ -33,8 +33,9 @@ services:
       - |
         test -e founded && exit
         printf 'name,weight,balance,key\nfirst,1000,1000000000,%s\n' "$$(assay host init --dir /mnt/host)" >hosts.csv
-        assay init --deal --hosts hosts.csv --relay relay:7400 --backup /mnt/backup/record ${INIT_FLAGS:-} keeper-1:7400 keeper-2:7400 keeper-3:7400
-        for keeper in keeper-1 keeper-2 keeper-3; do
+        assay init --deal --hosts hosts.csv --relay relay:7400 --backup /mnt/backup/record --sites a,a,b,b,c,c,a ${INIT_FLAGS:-} \
+          keeper-1:7400 keeper-2:7400 keeper-3:7400 keeper-4:7400 keeper-5:7400 keeper-6:7400
+        for keeper in keeper-?; do
           mv $$keeper/keys $$keeper/data /mnt/$$keeper
           cp network.json genesis.bin /mnt/$$keeper
           rm -r $$keeper
@@ -49,6 +50,9 @@ services:
       - keeper-1:/mnt/keeper-1
       - keeper-2:/mnt/keeper-2
       - keeper-3:/mnt/keeper-3
+      - keeper-4:/mnt/keeper-4
+      - keeper-5:/mnt/keeper-5
+      - keeper-6:/mnt/keeper-6
       - relay:/mnt/relay
       - host:/mnt/host
       - backup:/mnt/backup
@@ -56,6 +60,9 @@ services:
   keeper-1: {<<: *keeper, volumes: ["keeper-1:/data", "backup:/mnt/backup"]}
   keeper-2: {<<: *keeper, volumes: ["keeper-2:/data", "backup:/mnt/backup"]}
   keeper-3: {<<: *keeper, volumes: ["keeper-3:/data", "backup:/mnt/backup"]}
+  keeper-4: {<<: *keeper, volumes: ["keeper-4:/data", "backup:/mnt/backup"]}
+  keeper-5: {<<: *keeper, volumes: ["keeper-5:/data", "backup:/mnt/backup"]}
+  keeper-6: {<<: *keeper, volumes: ["keeper-6:/data", "backup:/mnt/backup"]}
 
   relay:
     <<: *node
@@ -79,4 +86,4 @@ services:
     volumes: ["operator:/data", "backup:/mnt/backup"]
 
 # Payments wait for "backup". To outlive this machine, make it another machine's volume, with driver_opts.
-volumes: {operator: {}, backup: {}, keeper-1: {}, keeper-2: {}, keeper-3: {}, relay: {}, host: {}}
+volumes: {operator: {}, backup: {}, keeper-1: {}, keeper-2: {}, keeper-3: {}, keeper-4: {}, keeper-5: {}, keeper-6: {}, relay: {}, host: {}}

@@ -145,7 +145,7 @@ func TestTheComposeFilesCommandsPayItsHost(t *testing.T) {
 	built := buildImage(t, version)
 	flags := regexp.MustCompile(`INIT_FLAGS='(.*?)'`).FindStringSubmatch(readText("../docs/deployment.md"))[1]
 	p := newProject(t, built, "INIT_FLAGS="+flags)
-	nodes := []string{"host", "keeper-1", "keeper-2", "keeper-3", "relay"}
+	nodes := []string{"host", "keeper-1", "keeper-2", "keeper-3", "keeper-4", "keeper-5", "keeper-6", "relay"}
 	if len(p.services) != len(nodes)+len([]string{"found", "operator"}) {
 		t.Fatalf("the services are %v", p.services)
 	}
@@ -180,6 +180,9 @@ func TestTheComposeFilesCommandsPayItsHost(t *testing.T) {
 	if status := p.run("operator", "status"); !strings.Contains(status, "fed by keepers") || strings.Contains(status, "not listed") {
 		t.Errorf("no backup is listed:\n%s", status)
 	}
+	if status := p.run("operator", "status"); !strings.Contains(status, bearsEverything) {
+		t.Errorf("the keepers bear too little:\n%s", status)
+	}
 	p.run("operator", "backups", "reach", "--confirmed", "deposit", "/mnt/backup/record")
 	p.wantVersion(version)
 }
@@ -198,7 +201,7 @@ func (p *project) wantVersion(version string) {
 	_, hostStatus := host.fetch("/status")
 	metric := fmt.Sprintf("_build_info{version=%q} 1", version)
 	for what, found := range map[string]bool{
-		"assay status":       strings.Count(p.run("operator", "status"), version) == 3,
+		"assay status":       strings.Count(p.run("operator", "status"), version) == 6,
 		"assay relays list":  strings.Contains(p.run("operator", "relays", "list"), version),
 		"the host's status":  strings.Contains(hostStatus, version),
 		"the host's metrics": strings.Contains(host.metrics(), metric),

@@ -1,9 +1,18 @@
 package deploy
 
 import (
+	"os"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 )
 
-func TestMain(m *testing.M) { keepertest.Main(m) }
+// programFolder holds the assay program, once a test has built it.
+var programFolder string
+
+func TestMain(m *testing.M) {
+	keepertest.Main(m)
+	if err := os.RemoveAll(programFolder); err != nil {
+		panic(err)
+	}
+}

@@ -12,14 +12,18 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/lab/buildtest"
 	"kestrelgrid.example/assay/internal/lab/testnet/run"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
+
+const bearsEverything = "Of 6 keepers, 2 may be down. Any one site may be lost. One that lies cannot fork the record.\n"
 
 // freePair returns a free address whose next port is free too.
 func freePair(t *testing.T) string {
@@ -38,10 +42,20 @@ func freePair(t *testing.T) string {
 	}
 }
 
-// build returns the path of a new assay program.
+// buildOnce links the program for all of this package's tests.
+var buildOnce = sync.OnceValues(func() (program string, err error) {
+	if programFolder, err = os.MkdirTemp("", "assay-program"); err != nil {
+		return "", err
+	}
+	return buildtest.Program(programFolder)
+})
+
+// build returns the path of the assay program, which other tests use too.
 func build(t *testing.T) string {
-	program := filepath.Join(t.TempDir(), "assay")
-	runIn(t, ".", nil, "go", "build", "-o", program, "../cmd/assay")
+	program, err := buildOnce()
+	if err != nil {
+		t.Fatal(err)
+	}
 	return program
 }
 
@@ -56,7 +70,7 @@ func followPage(t *testing.T, page, dir string) {
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-euv", "-o", "pipefail", "-c", script)
 	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "no_proxy=127.0.0.1")
-	for _, name := range strings.Fields("K1 K2 K3 K4 K5 K6 RELAY SITE") {
+	for _, name := range strings.Fields("K1 K2 K3 K4 K5 K6 K7 RELAY SITE") {
 		shell.Env = append(shell.Env, name+"="+freePair(t))
 	}
 	transcript := get(os.Create(filepath.Join(dir, "page.log")))
@@ -145,8 +159,11 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 	if was, is := epochs[1].summary.GetParams().GetRewardPerUnit(), last.summary.GetParams().GetRewardPerUnit(); was != 10 || is != 12 {
 		t.Errorf("the reward is %d in the epoch that changed it, and %d later", was, is)
 	}
-	if keepers := last.after.GetRoster().GetKeepers(); len(keepers) != 5 || keepers[1].GetId() != 3 || keepers[4].GetId() != 6 {
+	if keepers := last.after.GetRoster().GetKeepers(); len(keepers) != 6 || keepers[1].GetId() != 3 || keepers[5].GetId() != 7 {
 		t.Errorf("the keepers are %v", keepers)
+	}
+	if !strings.Contains(read("status.txt"), bearsEverything) {
+		t.Errorf("after the replacement, the status is:\n%s", read("status.txt"))
 	}
 	want := fmt.Sprintf(`{"name":"alpha","reward":"%d"}`, first.payouts["alpha"].GetReward())
 	if !strings.Contains(read("curl.txt"), want) || read("curl.txt") != read("grpcurl.txt") {

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/lab/buildtest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -110,7 +109,7 @@ func (l loader) killFollower() {
 func TestThePostgreSQLCopyEqualsTheBooksAfterKillsAtAnyPoint(t *testing.T) {
 	t.Parallel()
 	const rounds, rowsARound, keepers = 6, 2000, 3
-	program, db := get(buildtest.Program(t.TempDir())), newPostgres(t)
+	program, db := build(t), newPostgres(t)
 	c := keepertest.New(t, keepertest.Options{Keepers: keepers})
 	// The loader keeps the first network file, though a keeper is replaced.
 	network := filepath.Join(t.TempDir(), "network.json")

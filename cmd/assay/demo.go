@@ -18,7 +18,7 @@ import (
 	"kestrelgrid.example/assay/scenarios"
 )
 
-const demoIntroduction = `Five keepers and 200 hosts will settle two epochs on this machine. Four hosts overstate
+const demoIntroduction = `Six keepers and 200 hosts will settle two epochs on this machine. Four hosts overstate
 their scores by half, ten more identities do no work at all, and a tenth of the weight
 votes for both kinds. In the second epoch the leading keeper is killed.
 

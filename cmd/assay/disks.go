@@ -16,14 +16,14 @@ func diskReach(s *pb.GetStatusResponse) string {
 	if s.GetDiskIndex() == 0 {
 		return "empty"
 	}
-	reach := fmt.Sprintf("entry %d of term %d", s.GetDiskIndex(), s.GetDiskTerm())
+	reach := fmt.Sprint("entry ", s.GetDiskIndex())
 	if s.GetDiskStamp() != 0 {
 		reach += ", " + time.UnixMilli(s.GetDiskStamp()).UTC().Format(time.RFC3339)
 	}
 	return reach
 }
 
-// compareDisks orders two keepers' logs as an election does.
+// compareDisks orders two keepers' logs by their last leader, and then by their length.
 func compareDisks(a, b *pb.GetStatusResponse) int {
 	return cmp.Or(cmp.Compare(a.GetDiskTerm(), b.GetDiskTerm()), cmp.Compare(a.GetDiskIndex(), b.GetDiskIndex()))
 }

@@ -27,6 +27,7 @@ type initFlags struct {
 	newBackup   string
 	deal, force bool
 	relays      []string
+	sites       []string
 	params      *paramChanges
 	totals      weights.Totals
 }
@@ -40,6 +41,9 @@ func initCommand() *cobra.Command {
 		Short: "Found a network",
 		Long: `Found a network of the keepers that wait in "assay keeper init". They generate the
 group key among themselves. Epoch 1 is held until "assay release".
+
+Six keepers, two in each of three sites, outlast a lost site, and one that lies cannot
+fork their record. Other numbers run too, and the command says what yours bears.
 
 The hosts file has the columns name and weight, and may have key and balance. A host
 with no key gets one in DIR/hosts. One with no balance gets two bonds and a fee for a score
@@ -56,8 +60,8 @@ order IDs of one whose keepers are lost. The backup's log is replayed, or a surv
 where that is longer, and the claims of the open epoch are refunded. It says how far
 the copy reaches. That is refused if it lacks a debit in --receipts or an order in
 --confirmed or, if keepers streamed to a backup, ends over 20 s before --ended.`,
-		Example: `  assay init --dir market --hosts hosts.csv CODE@k1.example:7400 CODE@k2.example:7400 CODE@k3.example:7400
-  assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:7410 127.0.0.1:7420 127.0.0.1:7430`,
+		Example: `  assay init --dir market --hosts hosts.csv --sites ams,ams,fra,fra,lon,lon $(cat k[1-6].invitation)
+  assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:74{1..6}0`,
 		Args: cobra.RangeArgs(1, protocol.MaxKeepers),
 		RunE: f.run,
 	}
@@ -74,6 +78,7 @@ the copy reaches. That is refused if it lacks a debit in --receipts or an order 
 	flags.StringVar(&f.newBackup, "backup", "", "with --deal, start the backup that payments wait for at an empty `place`, which is a folder or s3://...")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
+	flags.StringSliceVar(&f.sites, "sites", nil, "the `names` of the keepers' sites, one for each in their order, and then one for each --relay")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
 	f.totals = weights.Totals{}
 	totalFlag(cmd, f.totals, weights.TotalFlag, "weights")
@@ -125,7 +130,7 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	plan := setup.Plan{Name: f.name, Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
 		return start.Genesis(roster, layout.Hosts())
 	}}
-	plan.Relays = f.relays
+	plan.Relays, plan.Sites = f.relays, f.sites
 	found := foundInvited
 	if f.deal {
 		found = f.foundHere
@@ -227,6 +232,9 @@ func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Sta
 		}
 		fmt.Fprintln(w)
 	}
+	fmt.Fprintln(w, operator.Bearing{
+		Keepers: setup.IDs(founded.Network.GetKeepers()), Sites: founded.Network.GetRelays().GetSites(), Rules: founded.Genesis.GetVersion(),
+	})
 	for _, note := range []struct {
 		hosts int
 		text  string

@@ -2,7 +2,9 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +18,7 @@ import (
 type keepersFlags struct {
 	*operating
 	genesis string
+	wait    time.Duration
 }
 
 func init() { root.AddCommand(keepersCommand()) }
@@ -27,13 +30,20 @@ func keepersCommand() *cobra.Command {
 		Long: `Add, remove or replace a keeper while epochs run, or renew certificates.
 
 An INVITATION is what "assay keeper init" prints on the new machine. Each change shares
-the same group key anew and updates the network file. It is safe to repeat.`,
+the same group key anew and updates the network file. It is safe to repeat.
+
+A change is one step, so "replace" never passes through another number of keepers.
+It is complete once a majority of the new roster have followed it, or one more if their
+number is even: five of six. A new keeper must be started for that, and gets its files
+from this command. So the command returns once the change is ordered, unless you give --wait.`,
 	}
 	f := &keepersFlags{operating: operatorFlags(cmd)}
 	f.authorityFlag(cmd)
 	cmd.PersistentFlags().StringVar(&f.genesis, "genesis", "", "the genesis `file` (default: genesis.bin beside the network file)")
 	sub := func(use, short string, arguments int, act func(*cobra.Command, operator.Operator, []string) error) {
-		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(arguments), RunE: f.runAsOperator(act)})
+		change := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(arguments), RunE: f.runAsOperator(act)}
+		change.Flags().DurationVar(&f.wait, "wait", 0, "wait up to this `long` for the change to be complete, and exit with 3 if it is not")
+		cmd.AddCommand(change)
 	}
 	sub("add INVITATION", "Add a keeper, or give a present one its files again", 1, func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		return f.change(cmd, o, nil, &args[0])
@@ -80,7 +90,7 @@ func (f *keepersFlags) change(cmd *cobra.Command, o operator.Operator, leave, jo
 		return err
 	}
 	out := cmd.OutOrStdout()
-	fmt.Fprintf(out, "The keepers are now %v.\n", setup.IDs(roster.GetKeepers()))
+	fmt.Fprintf(out, "The keepers are to be %v.\n", setup.IDs(roster.GetKeepers()))
 	if joined != 0 {
 		fmt.Fprintf(out, "Start keeper %d on its machine.\n", joined)
 		// A keeper that only got its files again has no change to undo.
@@ -92,7 +102,20 @@ func (f *keepersFlags) change(cmd *cobra.Command, o operator.Operator, leave, jo
 	if change.Leave != 0 {
 		fmt.Fprintf(out, "If keeper %d still runs, stop it once `assay status --wait 10m` succeeds.\n", change.Leave)
 	}
+	if f.wait == 0 {
+		printBearing(out, "The change is complete once `assay status --wait 10m` succeeds. Then:", o, roster)
+		return nil
+	}
+	if err := o.AwaitChange(cmd.Context(), roster, f.wait); err != nil {
+		return err
+	}
+	printBearing(out, "The change is complete.", o, roster)
 	return nil
+}
+
+// printBearing says what a changed roster bears. Keepers change only from rules 7 on.
+func printBearing(out io.Writer, when string, o operator.Operator, roster *pb.Roster) {
+	fmt.Fprintf(out, "%s\n%v\n", when, operator.Bearing{Keepers: setup.IDs(roster.GetKeepers()), Sites: o.Client.Relays().GetSites(), Rules: protocol.Version7})
 }
 
 func (f *keepersFlags) renew(cmd *cobra.Command, o operator.Operator, _ []string) error {

@@ -99,3 +99,27 @@ func TestAKeeperThatWasDealtItsKeysCanHaveItsCertificateRepaired(t *testing.T) {
 		t.Errorf("the repair gives: %v", err)
 	}
 }
+
+func TestAddingASixthKeeperIsCompleteOnceFiveHaveFollowed(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+	expectOn(t, c, statusCommand(), 0, "One that lies can fork the record.")
+	invitation, isSetUp := c.Invite(6)
+	add := []string{"add", invitation.String(), "--wait"}
+	expectOn(t, c, keepersCommand(), exitUnavailable, "only 0 of the keepers [1 2 3 4 5 6] have followed it, and 5 must", append(add, "1ms")...)
+	isSetUp()
+
+	c.Stop(4)
+	c.Stop(5)
+	c.Start(6)
+	for _, id := range []uint64{1, 2, 3, 6} {
+		c.Until("a bare majority has the new roster", func() bool { return c.Status(id).GetReady() && len(c.Status(id).GetMembers()) == 6 })
+	}
+	expectOn(t, c, keepersCommand(), exitUnavailable, "only 4 of the keepers", append(add, "1ms")...)
+	expectOn(t, c, statusCommand(), 0, "provided that 5 have followed")
+
+	c.Start(5)
+	expectOn(t, c, keepersCommand(), 0, "The change is complete.\nOf 6 keepers, 2 may be down.", append(add, "2m")...)
+	expectOn(t, c, statusCommand(), 0, "One that lies cannot fork the record.")
+}

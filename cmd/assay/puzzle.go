@@ -116,7 +116,7 @@ func printPuzzleReport(out io.Writer, path string, r puzzlecheck.Report, options
 	}
 	fmt.Fprintf(w, "\nAt cost %d, one core scores about %d in %v, and checks a bonded sample in %.1f ms.\n",
 		r.Advice.Cost, r.Advice.CoreScore, options.Work, 1000*r.SampleSeconds)
-	fmt.Fprintf(w, "For hosts with %d cores in all, use five keepers of %d cores, and:\n\n", options.NetworkCores, r.Advice.KeeperCores)
+	fmt.Fprintf(w, "For hosts with %d cores in all, use six keepers of %d cores, and:\n\n", options.NetworkCores, r.Advice.KeeperCores)
 	fmt.Fprintf(w, "  --puzzle %s --cost %d --min-score %d --max-claims %d --fee %d\n",
 		shellescape.Quote(path), r.Advice.Cost, r.Advice.MinScore, r.Advice.MaxClaims, r.Advice.Fee)
 	if r.Runner != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -31,7 +32,8 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show each keeper, the open epoch, and what the record waits for",
-		Long: `Show each keeper, the open epoch, and what the record waits for.
+		Long: `Show each keeper, the open epoch, and what the record waits for. It also says which
+faults the keepers bear, and how to do better.
 
 The exit code is 3 if no keeper is ready. With --wait, it is 3 unless every keeper
 is ready, votes, reaches its bucket, and holds its seed share, its proofs and every
@@ -64,7 +66,10 @@ It is 1 if a keeper serves a record of its own.`,
 		if *asJSON {
 			err = printJSON(cmd, status)
 		} else {
-			err = printStatus(cmd.OutOrStdout(), status)
+			if status.GetReady() {
+				learnRelays(cmd.Context(), relayed) // sites come with them
+			}
+			err = printStatus(cmd.OutOrStdout(), status, relayed.Relays().GetSites())
 		}
 		if err == nil {
 			err = checkOneHistory(status)
@@ -126,24 +131,24 @@ func reportsOf(status *pb.NetworkStatus) []*pb.NetworkStatus_Report {
 	return slices.Concat(status.GetKeepers(), status.GetLeaving())
 }
 
-func printStatus(w io.Writer, status *pb.NetworkStatus) error {
+func printStatus(w io.Writer, status *pb.NetworkStatus, sites *pb.Sites) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Network %q\n", status.GetName())
 	if status.GetEpoch() != nil {
 		printOpenEpoch(table, status.GetEpoch(), status.GetNow())
 	}
-	fmt.Fprintln(table, "\nKEEPER\tADDRESS\tSTATE\tTERM\tAPPLIED\tHEARS\tDISK REACHES\tVERSION")
+	fmt.Fprintln(table, "\nKEEPER\tADDRESS\tSTATE\tAPPLIED\tHEARS\tDISK REACHES\tVERSION")
 	var notes []string
 	for _, report := range status.GetLeaving() {
 		notes = append(notes, fmt.Sprintf("Keeper %d is leaving, and still counts.", report.GetKeeper()))
 	}
 	for _, report := range reportsOf(status) {
 		if s := report.GetStatus(); s == nil {
-			fmt.Fprintf(table, "%d\t%s\tunreachable\t-\t-\t-\t-\t-\n", report.GetKeeper(), report.GetAddress())
+			fmt.Fprintf(table, "%d\t%s\tunreachable\t-\t-\t-\t-\n", report.GetKeeper(), report.GetAddress())
 			notes = append(notes, report.GetError())
 		} else {
-			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%v\t%s\t%s\n", report.GetKeeper(), report.GetAddress(),
-				client.KeeperState(s), s.GetTerm(), s.GetApplied(), s.GetLive(), diskReach(s), shownVersion(s))
+			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%v\t%s\t%s\n", report.GetKeeper(), report.GetAddress(),
+				client.KeeperState(s), s.GetApplied(), s.GetLive(), diskReach(s), shownVersion(s))
 			if roster := setup.IDs(s.GetRoster().GetKeepers()); s.GetLeader() == s.GetKeeper() && !slices.Equal(roster, s.GetMembers()) {
 				notes = append(notes, fmt.Sprintf("The keepers are changing: %v vote until all of %v have caught up.", s.GetMembers(), roster))
 			}
@@ -151,6 +156,9 @@ func printStatus(w io.Writer, status *pb.NetworkStatus) error {
 				notes = append(notes, fmt.Sprintf("keeper %d: %s", report.GetKeeper(), s.GetWaiting()))
 			}
 		}
+	}
+	if bearing, known := operator.BearingOf(status, sites); known {
+		fmt.Fprintf(table, "\n%v\n", bearing)
 	}
 	notes = slices.Concat(notes, faultNotes(status), diskNotes(status), debitNotes(status), backupNotes(status))
 	if len(notes) > 0 {

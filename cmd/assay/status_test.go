@@ -15,7 +15,7 @@ import (
 func statusText(t *testing.T, status *pb.NetworkStatus) string {
 	t.Helper()
 	var out strings.Builder
-	if err := printStatus(&out, status); err != nil {
+	if err := printStatus(&out, status, nil); err != nil {
 		t.Fatal(err)
 	}
 	return out.String()
@@ -65,7 +65,7 @@ func TestStatusWarnsOfADiskThatIsAnOldCopy(t *testing.T) {
 		t.Errorf("it doubts the newest disk, or advises vouching:\n%s", out)
 	}
 	for id := uint64(1); id <= 2; id++ {
-		if reach := fmt.Sprintf("entry %d of term", c.Answer(id).GetDiskIndex()); !strings.Contains(out, reach) {
+		if reach := fmt.Sprintf("entry %d, ", c.Answer(id).GetDiskIndex()); !strings.Contains(out, reach) {
 			t.Errorf("it does not show %q:\n%s", reach, out)
 		}
 	}

@@ -51,8 +51,8 @@ A row of a file that its free balance does not cover is left out, and the others
 carried out. The command then exits with 1, unless --receipt says which rows to pay.
 If the receipt exists, just its rows are debited, unless they have been already.
 
-With two keepers of five down, a debit exits with 3 and writes no receipt. --keepers 3
-lets it go on, though a leader that signs two histories could then have it paid twice.`
+A debit needs four keepers of six, or of five. With fewer it exits with 3 and writes no
+receipt. Among five, --keepers 3 lets it go on, though a liar could then have it paid twice.`
 		cmd.Flags().Lookup("earnings").Usage = "take only earnings, as a file from assay earnings does in any case"
 		cmd.Flags().StringVar(&f.paymentsKeyFile, "payments-key", "", "sign with the payments key in this `file`")
 		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`, and the ID to FILE.id; a repeat gives the same")
@@ -95,7 +95,7 @@ lets it go on, though a leader that signs two histories could then have it paid 
 }
 
 func debitKeepersFlag(cmd *cobra.Command, count *uint8) {
-	cmd.Flags().Uint8Var(count, "keepers", 0, "wait for this `number` of keepers to have a debit (default: four of five, two of three)")
+	cmd.Flags().Uint8Var(count, "keepers", 0, "wait for this `number` of keepers to have a debit (default: four of six or five, two of three)")
 }
 
 func describeCount(count operator.Transferred, verb string) string {

@@ -63,9 +63,9 @@ func (c *candidate) install(ctx context.Context, authority *pki.Authority, reque
 
 // Found makes a network of keepers that wait under the given invitations, in
 // the order of their IDs. They generate the group key among themselves, and
-// this process sees no secret of theirs. The plan's Keepers are not used.
+// this process sees no secret of theirs. The plan has no Keepers or Relays.
 func Found(ctx context.Context, layout setup.Layout, plan setup.Plan, invitations []enrol.Invitation) (*setup.Dealt, error) {
-	if err := layout.CheckNew(len(invitations)); err != nil {
+	if err := errors.Join(layout.CheckNew(len(invitations)), plan.CheckSites(len(invitations))); err != nil {
 		return nil, err
 	}
 	candidates, handover, err := generate(ctx, invitations)
@@ -82,6 +82,9 @@ func Found(ctx context.Context, layout setup.Layout, plan setup.Plan, invitation
 	}
 	founded, err := layout.Charter(plan, handover.GetRoster())
 	if err != nil {
+		return nil, err
+	}
+	if err := founded.ListServers(plan); err != nil {
 		return nil, err
 	}
 	if err := layout.Publish(founded.Network, founded.Genesis); err != nil {

@@ -23,6 +23,8 @@ type Plan struct {
 	Keepers []Addresses
 	// Relays are the addresses of the first relays, if any. Only Deal sets them up.
 	Relays []string
+	// Sites names the site of each keeper, and then of each relay. It may be empty.
+	Sites []string
 	// Configure, if set, adds to a keeper's folder. Only Deal calls it, before it writes the network file.
 	Configure func(id uint64) error
 	// Genesis returns the first checkpoint once the roster is known, as ledger.Genesis does.
@@ -43,7 +45,7 @@ type Dealt struct {
 // for a network whose keepers share one machine.
 func Deal(dir string, plan Plan) (*Dealt, error) {
 	layout := Layout(dir)
-	if err := layout.CheckNew(len(plan.Keepers)); err != nil {
+	if err := errors.Join(layout.CheckNew(len(plan.Keepers)), plan.CheckSites(len(plan.Keepers))); err != nil {
 		return nil, err
 	}
 	roster, tlsKeys := &pb.Roster{Generation: FirstGeneration}, make([][]byte, len(plan.Keepers))
@@ -81,12 +83,8 @@ func Deal(dir string, plan Plan) (*Dealt, error) {
 			return nil, err
 		}
 	}
-	if len(plan.Relays) > 0 {
-		dealt.Network.Relays, err = layout.AddRelays(dealt.Operator, dealt.Authority, nil, plan.Relays)
-		if err != nil {
-			return nil, err
-		}
-		dealt.Operator.Relays(dealt.Network.GetRelays())
+	if err := dealt.ListServers(plan); err != nil {
+		return nil, err
 	}
 	return dealt, layout.Publish(dealt.Network, dealt.Genesis)
 }
@@ -110,6 +108,9 @@ func (l Layout) Charter(plan Plan, roster *pb.Roster) (*Dealt, error) {
 	genesis, err := plan.Genesis(roster)
 	if err != nil {
 		return nil, err
+	}
+	if len(plan.Sites) > 0 && genesis.GetVersion() < protocol.Version7 {
+		return nil, fmt.Errorf("sites need rules 7, and this network begins under rules %d: state them with `assay sites set` once it is upgraded", genesis.GetVersion())
 	}
 	authority, err := pki.NewAuthority(plan.Name)
 	if err != nil {

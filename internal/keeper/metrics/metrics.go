@@ -101,7 +101,7 @@ func replicaGauges(s *Sources) []gauge {
 		{"recovering", "1 from a start until it has caught up.", func() float64 { return one(status().Recovering) }},
 		{"lagging", "1 while it does not keep up with the others.", func() float64 { return one(status().Lagging) }},
 		{"leader", "The leader's ID, or 0.", func() float64 { return float64(status().Leader) }},
-		{"term", "The Raft term.", func() float64 { return float64(status().Term) }},
+		{"term", "A number that rises with each new leader, and when a keeper joins or rejoins.", func() float64 { return float64(status().Term) }},
 		{"forking_keeper", "A keeper that it has seen sign two histories, or 0.", func() float64 { return float64(cmp.Or(status().Faulty...)) }},
 		{"deposed_keeper", "A leader that it has deposed in the last 10 minutes, or 0.", func() float64 { return float64(cmp.Or(status().Deposed...)) }},
 		{"commit_index", "The last entry known to be committed.", func() float64 { return float64(status().Commit) }},

@@ -16,6 +16,7 @@ import (
 
 // The sizing of docs/security.md.
 const (
+	// keepers are those of six that work while one is down.
 	keepers = 5
 	// usualCores is what each keeper has unless it needs more. It leaves one for other work than samples.
 	usualCores = 8

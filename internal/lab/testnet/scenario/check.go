@@ -32,6 +32,7 @@ func (s *Scenario) check(dir string) error {
 		within("epochs", s.Epochs, 1, MaxEpochs),
 		within("keepers", s.Keepers, 1, protocol.MaxKeepers),
 		within("swarms", s.Swarms, 0, MaxProcesses),
+		within("sites", s.Sites, 0, s.Keepers),
 		within("relays", s.Relays, 0, MaxRelays),
 		within("the number of faults", len(s.Faults), 0, MaxFaults),
 		within("the number of changes", len(s.Changes), 0, MaxChanges),

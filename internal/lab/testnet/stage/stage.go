@@ -52,6 +52,7 @@ func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses, relays
 		Name:    "testnet",
 		Keepers: keepers,
 		Relays:  relays,
+		Sites:   s.SiteNames(),
 		Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
 			genesis, err := ledger.Genesis(s.Params(), roster, s.Populate().Accounts(), 1, s.ClassesIn(1)...)
 			if err != nil {

@@ -1,0 +1,157 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/setup"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// advisedKeepers is the fewest that bear both a liar and the loss of one site in three. journal/six-keepers.md has the reasons.
+const advisedKeepers = 6
+
+// Bearing says which faults a roster bears.
+type Bearing struct {
+	// Keepers are those that vote.
+	Keepers []uint64
+	// Sites may be nil.
+	Sites *pb.Sites
+	// Rules is the version in force.
+	Rules uint32
+	// Unconfirmed is set if too few keepers have been seen to follow the last change of the roster.
+	Unconfirmed bool
+}
+
+// BearingOf describes the roster of the keeper that has applied most. It is false if no keeper with a disk has answered.
+func BearingOf(status *pb.NetworkStatus, sites *pb.Sites) (Bearing, bool) {
+	var furthest *pb.GetStatusResponse
+	for _, report := range slices.Concat(status.GetKeepers(), status.GetLeaving()) {
+		if s := report.GetStatus(); s.GetDiskIndex() > 0 && len(s.GetMembers()) > 0 && s.GetApplied() >= furthest.GetApplied() {
+			furthest = s
+		}
+	}
+	if furthest == nil {
+		return Bearing{}, false
+	}
+	voters := furthest.GetMembers()
+	hasChanged := furthest.GetRoster().GetGeneration() > setup.FirstGeneration
+	return Bearing{
+		Keepers: voters, Sites: sites, Rules: protocol.RulesOf(furthest.GetEpoch()),
+		Unconfirmed: hasChanged && countFollowing(status, voters) < followersNeeded(len(voters)),
+	}, true
+}
+
+// String has a line on what the roster bears, and another on how to do better, if there is a way.
+func (b Bearing) String() string {
+	borne := "One keeper bears no fault but a restart."
+	if len(b.Keepers) > 1 {
+		borne = fmt.Sprintf("Of %d keepers, %d may be down. %s %s", len(b.Keepers), b.spare(), b.onSites(), b.onALiar())
+	}
+	return strings.TrimSpace(borne + "\n" + strings.Join(b.advice(), " "))
+}
+
+func (b Bearing) spare() int { return len(b.Keepers) - protocol.Majority(len(b.Keepers)) }
+
+// bySite returns the keepers of each site. Those with none stated are under the empty name.
+func (b Bearing) bySite() map[string][]uint64 {
+	sites := map[string][]uint64{}
+	for _, id := range b.Keepers {
+		name := protocol.SiteOfKeeper(b.Sites, id)
+		sites[name] = append(sites[name], id)
+	}
+	return sites
+}
+
+// vitalSites returns the names of those without which no majority is left.
+func (b Bearing) vitalSites() []string {
+	sites := b.bySite()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(sites)), func(name string) bool { return name == "" || len(sites[name]) <= b.spare() })
+}
+
+func (b Bearing) onSites() string {
+	switch unstated, vital := b.bySite()[""], b.vitalSites(); {
+	case len(vital) > 0:
+		return fmt.Sprintf("The loss of site %q would stop the record.", vital[0])
+	case len(unstated) == len(b.Keepers):
+		return "Their sites are not stated."
+	case len(unstated) > 0:
+		return fmt.Sprintf("Keepers %v have no stated site.", unstated)
+	}
+	return "Any one site may be lost."
+}
+
+func (b Bearing) onALiar() string {
+	switch {
+	case len(b.Keepers)%2 == 1 || b.Rules < protocol.Version7:
+		return "One that lies can fork the record."
+	case b.Unconfirmed:
+		return fmt.Sprintf("One that lies cannot fork the record, provided that %d have followed the last change of keepers; fewer say so now.", followersNeeded(len(b.Keepers)))
+	}
+	return "One that lies cannot fork the record."
+}
+
+func (b Bearing) advice() (steps []string) {
+	const goal = "Six keepers, two in each of three sites, bear a lost site and a liar:"
+	count := len(b.Keepers)
+	switch {
+	case b.Rules < protocol.Version7:
+		return []string{goal, "first activate rules 7, with `assay upgrade activate`."}
+	case count < advisedKeepers:
+		return []string{goal, fmt.Sprintf("add %d with `assay keepers add`.", advisedKeepers-count)}
+	case count%2 == 1:
+		steps = append(steps, "An even number bears a liar: see `assay keepers remove`.")
+	}
+	if len(b.vitalSites()) > 0 {
+		steps = append(steps, fmt.Sprintf("Give no site more than %d: move one with `assay keepers replace`.", b.spare()))
+	}
+	if len(b.bySite()[""]) > 0 {
+		steps = append(steps, "State each keeper's site with `assay sites set`.")
+	}
+	return steps
+}
+
+// followersNeeded is how many of a new roster must have committed the change before the old one can no longer go another way.
+// An even roster needs one more than a majority, since the one before it may have been odd, and a liar can close that twice.
+func followersNeeded(keepers int) int {
+	if keepers%2 == 1 {
+		return protocol.Majority(keepers)
+	}
+	return min(protocol.Majority(keepers)+1, keepers)
+}
+
+// countFollowing counts those of some keepers whose own logs have made just them the voters. An empty disk only repeats its network file.
+func countFollowing(status *pb.NetworkStatus, voters []uint64) (count int) {
+	for _, report := range slices.Concat(status.GetKeepers(), status.GetLeaving()) {
+		if s := report.GetStatus(); slices.Contains(voters, report.GetKeeper()) && s.GetDiskIndex() > 0 && slices.Equal(s.GetMembers(), voters) {
+			count++
+		}
+	}
+	return count
+}
+
+// AwaitChange returns once a change to a roster is complete, so that the roster bears all that it can.
+func (o Operator) AwaitChange(ctx context.Context, roster *pb.Roster, patience time.Duration) error {
+	const pause = 200 * time.Millisecond
+	voters := setup.IDs(roster.GetKeepers())
+	needed := followersNeeded(len(voters))
+	for giveUpAt := time.Now().Add(patience); ; {
+		following := countFollowing(o.Client.Survey(ctx, surveyTimeout), voters)
+		if following >= needed {
+			return nil
+		}
+		if err := client.Pause(ctx, pause, nil); err != nil {
+			return err
+		}
+		if time.Now().After(giveUpAt) {
+			return pb.Refuse(pb.Reason_REASON_UNAVAILABLE,
+				"the change is ordered, but after %v only %d of the keepers %v have followed it, and %d must; see `assay status`", patience, following, voters, needed)
+		}
+	}
+}
