@@ -32,8 +32,6 @@ func (d *Dealt) ListServers(plan Plan) error {
 		return err
 	}
 	if len(plan.Sites) > 0 {
-		// Keepers take a list only if it follows the one that they have, and they begin with generation 0.
-		list.Generation = max(list.GetGeneration(), 1)
 		list.Sites = plan.sitesOf(d.Network.GetKeepers(), list)
 	}
 	d.Network.Relays = d.Operator.Relays(list)
