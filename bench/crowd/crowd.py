@@ -173,10 +173,6 @@ class Run:
         for swarm in swarms:
             swarm.wait()
         self.stop()
-        for role in ROLES:
-            self.profiler.merge(role, work_at - 1, seal_at - 1, "work")
-            self.profiler.merge(role, seal_at - 1, self.ends["until settled"], "seal")
-            self.profiler.merge(role, self.ends["until settled"], time.time(), "archive")
         checked = subprocess.run([self.args.assay, "check", "net/history", "--json"], stdout=subprocess.PIPE, check=False)
         Path("report.json").write_bytes(checked.stdout)
         return self.summarize(json.loads(checked.stdout), sealed_at - seal_at) or checked.returncode
@@ -193,6 +189,8 @@ class Run:
             cpu = "".join(f"{used.cpu_s(role, since, until) * 1e6 / hosts:7.0f}" for role in ROLES)
             busy = "".join(f"{used.busy(role, since, until) * 100:7.0f}" for role in ROLES)
             print(f"{name:22} {until - since:7.1f} | {'':16}{cpu} | {'':13}{busy}")
+            for role in ROLES:
+                self.profiler.merge(role, since, until, name.split()[-1] if name.startswith("until") else name.split()[0])
         print("peak memory, MB:", *(f"{role}s {used.peak_mb(role):.0f}" for role in ROLES), "| connections a host:", report["connections_per_host"])
         calm = max(epoch["honest_calm_pay"], 1)
         print("claims:", *(f"{k}={v}" for k, v in epoch["honest"].items() if v and k != "resolved_by"), "| pay lost, %:",

@@ -5,7 +5,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-SECONDS_A_PROFILE = 2
+SECONDS_A_PROFILE = 1
 
 
 class Profiler:
@@ -34,7 +34,7 @@ class Profiler:
                     profile = response.read()
             except OSError:
                 return  # the process has ended
-            file = Path(f"profiles/{role}-{address[-5:]}-{middle:.0f}").resolve()
+            file = Path(f"profiles/{role}-{address[-5:]}-{middle:.1f}").resolve()
             file.write_bytes(profile)
             self.taken.append((role, middle, file))
 

@@ -103,7 +103,7 @@ func TestAWindowClosesWithTwoKeepersDownAndAThirdThatLags(t *testing.T) {
 		f := newFive(t)
 		f.run(10 * time.Second)
 		f.moments[3].Leader, f.moments[4].Leader = 0, 0
-		f.moments[2].Lagging, f.stuck[2] = true, appliesNothing
+		f.moments[2].OutOfService, f.stuck[2] = true, appliesNothing
 		f.run(112 * time.Second)
 		if e := f.epoch(); e.GetOutageMs() > 0 || e.GetSealedAt() == 0 {
 			t.Errorf("with a third that applies nothing (%v), the epoch is {%v}", appliesNothing, e)

@@ -160,7 +160,8 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	p.telling.noteBreak(now.Now, millis(now.Record-p.servedUntil()))
 	justTold := p.telling.note(now, p.lookedAt, view)
 	p.noteService(now, c.serves(now, view), view) // guard: note-service
-	if now.Ready() && (now.Lagging || now.OutOfService) {
+	sendsHostsAway := now.Ready() && now.OutOfService
+	if sendsHostsAway {
 		p.awayUntil = now.Record
 	}
 	reported := heard
@@ -171,7 +172,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	}
 	until := max(p.servedUntil(), p.awayUntil)
 	// A keeper that applies nothing may not have seen the epoch begin.
-	waiting := view.Phase() == pb.Phase_PHASE_WAITING && !now.Lagging
+	waiting := view.Phase() == pb.Phase_PHASE_WAITING && !sendsHostsAway
 	if !c.isHeard(view) || waiting || until <= reported {
 		return MaxPause
 	}
@@ -250,16 +251,17 @@ func (c *Core) serves(now Moment, view *ledger.View) bool {
 	return works && !full
 }
 
-// works reports whether the keeper would serve if it had room.
+// works reports whether the keeper would serve if it had room. That follows from what becomes of posts, and from no judgement of its
+// health: its heartbeats are applied in time, its server takes posts, and their proofs can be stored.
 func (c *Core) works(now Moment, view *ledger.View) bool {
 	p := &c.pulse
 	overdue := func(b *beat) bool { return p.overdue(b, now.Now, view) }
 	logs := now.Ready() && now.Now-c.ticker.movedAt <= p.patience(view) && !slices.ContainsFunc(p.underWay, overdue)
 	if c.config.Proofs.Stalled() {
-		// It lags for this only while another keeper can store proofs. Its hosts are then served there, even if most keepers are cut off.
-		return logs && now.Lagging && len(now.Working) > 0
+		// Hosts that it sends to a keeper which can store proofs are served there, even if most keepers are cut off.
+		return logs && now.OutOfService && slices.ContainsFunc(now.Working, func(id uint64) bool { return id != c.config.ID })
 	}
-	return logs && !now.Lagging && !now.OutOfService
+	return logs && !now.OutOfService
 }
 
 // hasTimedLog reports whether the keeper knows how long its log takes, and has a probe find out if not.

@@ -174,7 +174,7 @@ func TestAKeeperThatCannotStoreProofsVouchesOnlyWhileAnotherTakesItsHosts(t *tes
 		r := newRig(time.Minute)
 		r.proofsHang = true
 		if another {
-			r.now.Lagging, r.now.Working = true, []uint64{2}
+			r.now.OutOfService, r.now.Working = true, []uint64{2}
 		}
 		r.work(2 * time.Minute)
 		if sealed := r.View().Summary().GetSealedAt() != 0; sealed != another {
@@ -219,10 +219,20 @@ func TestAStallJustAfterTheChallengeRestartsWorkOnlyIfItKeptThatFromHosts(t *tes
 
 func TestAKeeperThatLagsStillReports(t *testing.T) {
 	r := newRig(time.Minute)
-	r.now.Lagging = true
+	r.now.OutOfService = true
 	r.work(2 * time.Minute)
 	if e := r.View().Summary(); r.View().Heard(1) < e.GetSealAt() || e.GetSealedAt() != 0 {
 		t.Errorf("it has reported up to %d: {%v}", r.View().Heard(1), e)
+	}
+}
+
+func TestAJudgementOfHealthAloneMovesNoDeadline(t *testing.T) {
+	r := newRig(time.Minute)
+	r.work(time.Second)
+	r.now.Lagging = true
+	r.work(time.Minute)
+	if e := r.View().Summary(); e.GetSealedAt() == 0 || e.GetOutageMs() > 0 {
+		t.Errorf("the keeper took posts all the time, and the epoch is {%v}", e)
 	}
 }
 

@@ -157,6 +157,7 @@ func (p *process) archiveSettled() {
 // step lets the core propose what is due and start its rulings.
 func (p *process) step() {
 	now := core.Moment{Status: p.node.Status(), Now: p.w.now - p.started, Record: p.node.Now()}
+	now.OutOfService = now.Lagging
 	p.w.checkAccused(p, now.Status)
 	p.checkRelease()
 	if now.Leader == 0 && !now.Lagging && (!now.Recovering || p.clockShowsRecordTime()) {
