@@ -134,14 +134,14 @@ func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) 
 	}
 	defer t.askers.Wait() // the caller may then change its request
 	defer cancel()
-	stillInForce, lonely := c.seekKeepersInForce(ctx), time.Tick(loneWait)
-	var inForce []*pb.Keeper
+	go c.seekRosterInForce(ctx)
+	lonely := time.Tick(loneWait)
 	var tiebreakOver <-chan time.Time
 	var news opinion[T]
 	for {
 		changed, listed := c.cluster.onChange.Wait(), c.witnesses()
 		t.askAll(ctx, listed, c.witness)
-		agreed, found, firm := t.outcome(listed, inForce)
+		agreed, found, firm := t.outcome(listed)
 		if !firm && news.isDated() {
 			t.align(ctx, news)
 		}
@@ -162,8 +162,6 @@ func (a agreement[T]) canvass(ctx context.Context, c *Client) (none T, _ error) 
 		case outcome := <-t.alignments:
 			t.noteAlignment(outcome)
 		case <-changed:
-		case inForce = <-stillInForce:
-			t.askAll(ctx, inForce, func(k *pb.Keeper) *Client { return c.AtLeaver(ctx, k) })
 		case <-tiebreakOver:
 			if found {
 				return agreed.answer, agreed.err

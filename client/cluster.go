@@ -33,9 +33,6 @@ type cluster struct {
 	closed  atomic.Bool
 	onClose wake.Signal
 
-	// successions is the longest chain of the operator's keys that it has been shown.
-	successions atomic.Pointer[[]*pb.Succession]
-
 	members  atomic.Pointer[members]
 	changing sync.Mutex
 	onChange wake.Signal
@@ -54,7 +51,7 @@ type cluster struct {
 type members struct {
 	roster *pb.Roster
 	relays *pb.RelayList
-	// signedRoster is the roster as the operator signed it, or nil if it is the network file's.
+	// signedRoster is the whole roster with its signatures, or nil if it is the network file's.
 	signedRoster *pb.Roster
 	// formerRelays are the addresses of the last relays, while the list is empty. The keepers' ports may still be private.
 	formerRelays []string
@@ -72,43 +69,49 @@ func newCluster(network *pb.Network, options Options) *cluster {
 	}
 	c.redials.turn = make(chan struct{}, 1)
 	c.watchedAt.Store(new(time.Now()))
-	c.successions.Store(new(protocol.Longest(network.GetSuccessions(), network.GetRelays().GetSuccessions())))
-	roster := &pb.Roster{Generation: max(network.GetGeneration(), 1), Keepers: network.GetKeepers(), Successions: network.GetSuccessions()}
-	c.listed = c.membersOf(roster, network.GetRelays(), new(members))
+	c.listed = c.membersOf(protocol.ListedRoster(network), network.GetRelays(), new(members))
 	c.members.Store(c.listed)
 	return c
 }
 
-// learn follows a later roster, if the operator has signed it.
+// learn follows a roster that supersedes the client's, if the keepers have certified that it is in force.
 func (c *cluster) learn(roster *pb.Roster) {
-	byLatestKey := c.followOperator(roster.GetSuccessions())
-	if !byLatestKey || !protocol.LaterRoster(roster, c.members.Load().roster) || protocol.CheckRoster(c.network, roster) != nil {
-		return
+	supersedes := func(held *pb.Roster) bool { return protocol.Supersedes(roster, held) }
+	if supersedes(c.members.Load().roster) && protocol.CheckRoster(c.network, roster) == nil {
+		c.followRoster(roster, supersedes)
 	}
-	later := &pb.Roster{Generation: roster.GetGeneration(), Keepers: WithRoster(c.network, roster).GetKeepers(), Successions: roster.GetSuccessions()}
+}
+
+func (c *cluster) followRoster(roster *pb.Roster, replaces func(held *pb.Roster) bool) {
+	listed := protocol.ListedRoster(WithRoster(c.network, roster))
+	listed.InForce = roster.GetInForce()
 	c.follow(func(old *members) *members {
-		next := c.membersOf(later, old.relays, old)
+		if !replaces(old.roster) {
+			return old
+		}
+		next := c.membersOf(listed, old.relays, old)
 		next.signedRoster = roster
 		return next
 	})
 }
 
-// knownGeneration returns that of the client's roster, or 0 if a replaced key signed that: a thief may have made it up.
+// knownGeneration returns that of the client's roster. It is 0, so that servers send theirs, if that
+// roster may not be in force, or if the list of relays is signed by a later key of the operator's.
 func (c *cluster) knownGeneration() uint64 {
-	roster := c.members.Load().roster
-	if len(roster.GetSuccessions()) < len(*c.successions.Load()) {
+	now := c.members.Load()
+	if protocol.MayBeWaiting(now.roster) || len(now.roster.GetSuccessions()) < len(now.relays.GetSuccessions()) {
 		return 0
 	}
-	return roster.GetGeneration()
+	return now.roster.GetGeneration()
 }
 
-// follow puts changed members in force, unless another call has brought later ones meanwhile.
+// follow puts changed members in force. The change returns the old ones if another call has brought later ones meanwhile.
 func (c *cluster) follow(change func(old *members) *members) {
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	old := c.members.Load()
 	next := change(old)
-	if !protocol.LaterRoster(next.roster, old.roster) && next.relays.GetGeneration() <= old.relays.GetGeneration() {
+	if next == old {
 		return
 	}
 	c.members.Store(next)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/wire/envelope"
@@ -87,10 +89,31 @@ func must[T any](t testing.TB) func(T, error) T {
 
 var operatorKey = ed25519.NewKeyFromSeed([]byte("the operator of the mock network"))
 
-// signedRoster returns a roster as the operator orders it.
-func signedRoster(network *pb.Network, generation uint64, keepers ...*pb.Keeper) *pb.Roster {
+// The mocks' networks have one share, which is the whole group key.
+var mockGroup, groupShare = func() (beacon.Group, beacon.Share) {
+	group, shares, err := beacon.Deal([]uint64{1}, rand.NewChaCha8([32]byte{}))
+	if err != nil {
+		panic(err)
+	}
+	return group, shares[0]
+}()
+
+// orderedRoster returns a roster as the operator orders it.
+func orderedRoster(network *pb.Network, generation uint64, keepers ...*pb.Keeper) *pb.Roster {
 	operator := protocol.Signer{Network: protocol.NetworkID(network), Key: operatorKey}
 	return operator.Order(&pb.Order{Roster: &pb.Roster{Generation: generation, Keepers: keepers, Commits: [][]byte{{1}}}}).GetRoster()
+}
+
+// certified returns a roster with the keepers' word that it is in force.
+func certified(network *pb.Network, r *pb.Roster, nextGeneration uint64) *pb.Roster {
+	r = proto.CloneOf(r)
+	r.InForce = &pb.InForce{NextGeneration: nextGeneration, Signature: groupShare.Sign(protocol.InForceHash(protocol.NetworkID(network), r, nextGeneration))}
+	return r
+}
+
+// signedRoster returns a roster that has been ordered and has come into force.
+func signedRoster(network *pb.Network, generation uint64, keepers ...*pb.Keeper) *pb.Roster {
+	return certified(network, orderedRoster(network, generation, keepers...), 0)
 }
 
 // startMocks returns a network of n mock keepers.
@@ -101,7 +124,7 @@ func startRelays(t testing.TB, n int) (*pb.Network, []*mock) { return startServe
 
 func startServers(t testing.TB, n int, relays bool) (*pb.Network, []*mock) {
 	authority := must[*pki.Authority](t)(pki.NewAuthority("test"))
-	network := &pb.Network{Name: "test", CaPem: string(authority.CertPEM), OperatorKey: protocol.Signer{Key: operatorKey}.Public()}
+	network := &pb.Network{Name: "test", CaPem: string(authority.CertPEM), GroupKey: mockGroup.Key(), OperatorKey: protocol.Signer{Key: operatorKey}.Public()}
 	if relays {
 		network.Relays = new(pb.RelayList)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // currentFor is how long the epoch, the roster and the list of relays count as current once they were asked for. Polls are shorter.
@@ -20,10 +21,22 @@ func (c *Client) Followed() (*pb.Followed, <-chan struct{}) {
 	return &pb.Followed{Roster: now.signedRoster, Relays: now.relays, FormerRelays: slices.Clone(now.formerRelays)}, changed
 }
 
-// Follow takes up a roster and a list of relays, each if it is later than the client's and the operator has signed it.
+// Follow takes up a roster and a list of relays that [Client.Followed] has given, each if it is later than the client's and signed.
+// Give it only what your own program has stored. What a server shows goes to [Client.Learn].
 func (c *Client) Follow(followed *pb.Followed) {
 	c.cluster.followAll(followed)
+	c.cluster.resumeUncertified(followed.GetRoster())
 	c.cluster.addFormerRelays(followed.GetFormerRelays())
+}
+
+// resumeUncertified takes a roster that an earlier release has stored as if the network file listed it. It may have the only addresses that answer.
+func (c *cluster) resumeUncertified(stored *pb.Roster) {
+	if stored.GetInForce() != nil || protocol.CheckOrderedRoster(c.network, stored) != nil {
+		return
+	}
+	c.followRoster(stored, func(held *pb.Roster) bool {
+		return protocol.LaterRoster(stored, held) && protocol.Extends(stored.GetSuccessions(), held.GetSuccessions())
+	})
 }
 
 // addFormerRelays needs no signature, since nothing is taken from those addresses but what the operator has signed.

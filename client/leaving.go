@@ -11,12 +11,13 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// leavers holds the keepers that the client's roster has dropped, but that still count during a change.
+// leavers holds keepers that the client's roster lacks during a change: one that still votes, and one that has yet to join.
 // No call is routed to them, and their signatures are not taken. Only [Client.At] reaches them.
 type leavers struct{ atomic.Pointer[members] }
 
-// noteLeaving takes a keeper's word for which keepers still count, unless it names none.
-func (c *cluster) noteLeaving(keepers []*pb.Keeper) {
+// noteChanging takes a keeper's word for which keepers a change concerns, unless the client has them all.
+func (c *cluster) noteChanging(keepers []*pb.Keeper) {
+	keepers = protocol.KeepersNotIn(keepers, c.members.Load().roster.GetKeepers())
 	if protocol.CheckKeepers(keepers) != nil {
 		return
 	}
@@ -41,7 +42,7 @@ func union(first, second []*pb.Keeper) []*pb.Keeper {
 
 func (l *leavers) members() *members { return cmp.Or(l.Load(), new(members)) }
 
-// ConfirmedLeavers returns those of a survey's leaving keepers that have answered, and that no one keeper can have invented:
+// ConfirmedLeavers returns the keepers of a survey that the client's roster lacks, that have answered, and that no one keeper can have invented:
 // two others name each, or the genesis or a roster that the operator has signed does. [Client.AtLeaver] reaches them.
 func (c *Client) ConfirmedLeavers(survey *pb.NetworkStatus) []*pb.Keeper {
 	confirmed := c.cluster.founders.Load().GetKeepers()
@@ -54,11 +55,14 @@ func (c *Client) ConfirmedLeavers(survey *pb.NetworkStatus) []*pb.Keeper {
 			}
 		}
 		named = append(named, own...)
-		if roster := report.GetStatus().GetRoster(); protocol.CheckRoster(c.Network(), roster) == nil {
-			confirmed = union(confirmed, roster.GetKeepers())
+		for _, roster := range []*pb.Roster{report.GetStatus().GetRoster(), report.GetStatus().GetOrdered()} {
+			if protocol.CheckOrderedRoster(c.Network(), roster) == nil {
+				confirmed = union(confirmed, roster.GetKeepers())
+			}
 		}
 	}
+	confirmed, reports := protocol.KeepersNotIn(confirmed, c.Keepers()), slices.Concat(survey.GetKeepers(), survey.GetLeaving())
 	return slices.DeleteFunc(WithRoster(c.Network(), &pb.Roster{Keepers: confirmed}).GetKeepers(), func(k *pb.Keeper) bool {
-		return !slices.ContainsFunc(survey.GetLeaving(), func(r *pb.NetworkStatus_Report) bool { return r.GetKeeper() == k.GetId() && r.GetStatus() != nil })
+		return !slices.ContainsFunc(reports, func(r *pb.NetworkStatus_Report) bool { return r.GetKeeper() == k.GetId() && r.GetStatus() != nil })
 	})
 }

@@ -39,9 +39,13 @@ func (c *Client) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb
 func (c *Client) settingsSender(r *pb.GetSettingsRequest) func(context.Context, *endpoint) (*pb.GetSettingsResponse, error) {
 	return func(ctx context.Context, e *endpoint) (*pb.GetSettingsResponse, error) {
 		response, err := e.operator().GetSettings(ctx, dated(ctx, r))
-		ordered := protocol.OrderedRoster(response.GetRoster(), response.GetNextRoster())
-		c.cluster.learn(ordered)
-		c.cluster.noteLeaving(protocol.KeepersNotIn(response.GetRoster().GetKeepers(), ordered.GetKeepers()))
+		inForce, held := response.GetRoster(), c.cluster.members.Load().roster
+		if err == nil && (protocol.LaterRoster(inForce, held) || protocol.LaterRoster(held, inForce)) {
+			// The certificate is in the status, as it would make two keepers' settings differ. Without it the roster stays.
+			status, _ := e.unary().GetStatus(ctx, new(pb.GetStatusRequest))
+			c.cluster.learn(status.GetRoster())
+		}
+		c.cluster.noteChanging(union(inForce.GetKeepers(), response.GetNextRoster().GetKeepers()))
 		return response, err
 	}
 }

@@ -7,23 +7,21 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// outcome returns one keeper's opinion, which enough others of any one roster share. It is firm unless its moving numbers lag behind all of theirs.
-func (t *tally[T]) outcome(rosters ...[]*pb.Keeper) (agreed opinion[T], found, firm bool) {
-	var least float64
-	for _, keepers := range rosters {
-		for _, a := range t.aligned {
-			if protocol.FindKeeper(keepers, a.earlier) != nil && protocol.FindKeeper(keepers, a.later) != nil {
-				return a.opinion, true, true
-			}
+// outcome returns one keeper's opinion, which enough others share. It is firm unless its moving numbers lag behind all of theirs.
+func (t *tally[T]) outcome(keepers []*pb.Keeper) (agreed opinion[T], found, firm bool) {
+	for _, a := range t.aligned {
+		if protocol.FindKeeper(keepers, a.earlier) != nil && protocol.FindKeeper(keepers, a.later) != nil {
+			return a.opinion, true, true
 		}
-		for _, k := range keepers {
-			for _, o := range t.heard[k.GetId()] {
-				switch lag, shared := t.weigh(o, keepers); {
-				case shared && lag == 0:
-					return o, true, true
-				case shared && (!found || lag < least):
-					agreed, found, least = o, true, lag
-				}
+	}
+	var least float64
+	for _, k := range keepers {
+		for _, o := range t.heard[k.GetId()] {
+			switch lag, shared := t.weigh(o, keepers); {
+			case shared && lag == 0:
+				return o, true, true
+			case shared && (!found || lag < least):
+				agreed, found, least = o, true, lag
 			}
 		}
 	}

@@ -12,7 +12,7 @@ func (c *Client) GetStatus(ctx context.Context, r *pb.GetStatusRequest) (*pb.Get
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetStatusResponse, error) {
 		response, err := e.unary().GetStatus(ctx, r)
 		c.cluster.learn(response.GetRoster())
-		c.cluster.noteLeaving(response.GetLeaving())
+		c.cluster.noteChanging(union(response.GetLeaving(), response.GetOrdered().GetKeepers()))
 		return response, err
 	})
 }

@@ -48,7 +48,7 @@ func callRelayItself[Q, R any](ctx context.Context, c *Client, relay *pb.Relay, 
 	return response, nil
 }
 
-// Learn follows a later roster, if the operator has signed it.
+// Learn follows a later roster, if the keepers have certified that it is in force.
 func (c *Client) Learn(roster *pb.Roster) { c.cluster.learn(roster) }
 
 // OfferRelays gives one keeper a list of relays, and returns the latest that it has. [Client.At] chooses the keeper.
@@ -65,9 +65,14 @@ func (c *cluster) offerRelays(ctx context.Context, r *pb.OfferRelaysRequest) (*p
 
 // learnRelays follows a later list of relays, if the operator has signed it.
 func (c *cluster) learnRelays(list *pb.RelayList) {
-	byLatestKey := c.followOperator(list.GetSuccessions())
-	later := list.GetGeneration() > c.members.Load().relays.GetGeneration()
-	if byLatestKey && later && protocol.CheckRelays(c.network, list) == nil {
-		c.follow(func(old *members) *members { return c.membersOf(old.roster, list, old) })
+	isLater := func(than *members) bool { return list.GetGeneration() > than.relays.GetGeneration() }
+	if !isLater(c.members.Load()) || !protocol.Extends(list.GetSuccessions(), c.successions()) || protocol.CheckRelays(c.network, list) != nil {
+		return
 	}
+	c.follow(func(old *members) *members {
+		if !isLater(old) {
+			return old
+		}
+		return c.membersOf(old.roster, list, old)
+	})
 }

@@ -193,11 +193,11 @@ func TestARosterOfALaterKeyOutranksAnyOfAnEarlierOne(t *testing.T) {
 		return []*pb.Keeper{{Id: 2, Key: signer(address[0]).Public(), Address: address, PeerAddress: address}}
 	}
 	old, next := signer(0), signer(1)
-	network := &pb.Network{OperatorKey: old.Public()}
+	network := &pb.Network{OperatorKey: old.Public(), GroupKey: mockGroup.Key()}
 	old.Network = protocol.NetworkID(network)
 	c := newCluster(network, Options{}).client(Options{})
-	c.Learn(old.Order(&pb.Order{Roster: &pb.Roster{Generation: math.MaxUint64, Keepers: keeperAt("thief:1"), Commits: [][]byte{{1}}}}).GetRoster())
-	c.Learn(old.HandOver(&pb.Roster{Generation: 2, Keepers: keeperAt("real:1")}, next))
+	c.Learn(certified(network, old.Order(&pb.Order{Roster: &pb.Roster{Generation: math.MaxUint64, Keepers: keeperAt("thief:1"), Commits: [][]byte{{1}}}}).GetRoster(), 0))
+	c.Learn(certified(network, old.HandOver(&pb.Roster{Generation: 2, Keepers: keeperAt("real:1")}, next), 0))
 	if address := c.cluster.members.Load().find(2).address; address != "real:1" {
 		t.Errorf("it calls %s", address)
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,16 +13,24 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// Survey asks every keeper for its status at once, giving each the timeout to
-// answer, and asks again if one of them knows a newer roster. It then asks those that are leaving.
+// Survey asks every keeper for its status at once, giving each the timeout to answer, and asks again if one of them knows a
+// newer roster. It reports on the keepers of the last roster that was ordered, and then on those that are leaving.
 func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkStatus {
-	keepers := c.Keepers()
-	status := &pb.NetworkStatus{Name: c.Network().GetName(), Keepers: report(ctx, keepers, timeout, c.Via)}
-	if !slices.EqualFunc(keepers, c.Keepers(), func(a, b *pb.Keeper) bool { return a.GetId() == b.GetId() && a.GetAddress() == b.GetAddress() }) {
+	inForce := c.Keepers()
+	reports := report(ctx, inForce, timeout, c.Via)
+	if !slices.EqualFunc(inForce, c.Keepers(), func(a, b *pb.Keeper) bool { return a.GetId() == b.GetId() && a.GetAddress() == b.GetAddress() }) {
 		return c.Survey(ctx, timeout)
 	}
+	// reportOn asks only those that have not been asked.
+	reportOn := func(keepers []*pb.Keeper) []*pb.NetworkStatus_Report {
+		c.cluster.noteChanging(keepers)
+		all := slices.Concat(reports, report(ctx, protocol.KeepersNotIn(keepers, inForce), timeout, c.At))
+		return slices.DeleteFunc(all, func(r *pb.NetworkStatus_Report) bool { return protocol.FindKeeper(keepers, r.GetKeeper()) == nil })
+	}
+	keepers := c.orderedKeepers(reports)
+	status := &pb.NetworkStatus{Name: c.Network().GetName(), Keepers: reportOn(keepers)}
 	var furthest *pb.GetStatusResponse
-	for _, report := range status.GetKeepers() {
+	for _, report := range slices.Concat(reports, status.GetKeepers()) {
 		status.Ready = status.GetReady() || Serves(report.GetStatus())
 		if furthest == nil || report.GetStatus().GetApplied() > furthest.GetApplied() {
 			furthest = report.GetStatus()
@@ -35,11 +44,21 @@ func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkS
 			counted = union(counted, countedBy(report.GetStatus()))
 		}
 	}
-	if leaving := protocol.KeepersNotIn(counted, keepers); len(leaving) > 0 {
-		c.cluster.noteLeaving(leaving)
-		status.Leaving = report(ctx, leaving, timeout, c.At)
-	}
+	status.Leaving = reportOn(protocol.KeepersNotIn(union(counted, inForce), keepers))
 	return status
+}
+
+// orderedKeepers returns those of the latest roster in some reports that the operator has signed, or else the client's.
+func (c *Client) orderedKeepers(reports []*pb.NetworkStatus_Report) []*pb.Keeper {
+	latest := c.cluster.members.Load().roster
+	for _, r := range reports {
+		ordered := cmp.Or(r.GetStatus().GetOrdered(), r.GetStatus().GetRoster())
+		isLater := protocol.LaterRoster(ordered, latest) && protocol.Extends(ordered.GetSuccessions(), c.Successions())
+		if isLater && protocol.CheckOrderedRoster(c.Network(), ordered) == nil {
+			latest = ordered
+		}
+	}
+	return WithRoster(c.Network(), latest).GetKeepers()
 }
 
 // countedBy returns the keepers that count for one keeper. After a restart it may not have applied the order by which one is leaving.

@@ -196,8 +196,9 @@ func TestKeepersThatCannotServeStillDenyAFalseHold(t *testing.T) {
 func duringAChange(t *testing.T, inForce, leaving int) (*Client, []*mock, *pb.GetSettingsResponse) {
 	network, mocks := startMocks(t, inForce+1)
 	all := network.GetKeepers()
-	now := &pb.GetSettingsResponse{Roster: &pb.Roster{Generation: 1, Keepers: all[:inForce]}, NextRoster: signedRoster(network, 2, all[leaving:]...)}
+	now := &pb.GetSettingsResponse{Roster: &pb.Roster{Generation: 1, Keepers: all[:inForce]}, NextRoster: orderedRoster(network, 2, all[leaving:]...)}
 	for _, m := range mocks {
+		m.roster = certified(network, now.GetRoster(), 2)
 		m.says(now)
 	}
 	mocks[inForce].stop()
@@ -229,30 +230,66 @@ func TestOneKeeperCannotNameItsOwnWitness(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		c, mocks, now := duringAChange(t, 3, 1)
 		mocks[2].stop()
+		mocks[1].roster = now.GetRoster()
 		if _, err := c.GetSettings(t.Context(), new(pb.GetSettingsRequest)); !Retryable(err) {
 			t.Errorf("only keeper 2 says that there is a keeper 1, and the settings give %v", err)
 		}
-		c.KnowFounders(&pb.Checkpoint{Roster: now.GetRoster()})
+		c.Learn(mocks[0].roster)
 		must[*pb.GetSettingsResponse](t)(c.GetSettings(t.Context(), new(pb.GetSettingsRequest)))
 	})
 }
 
-func TestTheGenesisProvesAFounderThatIsLeaving(t *testing.T) {
+func TestOnlyACertificateForItsWaitProvesAKeeperThatTheFileHasDropped(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		for _, nextGeneration := range []uint64{2, 0} {
+			c, mocks, now := duringAChange(t, 3, 1)
+			mocks[1].roster = certified(c.Network(), now.GetRoster(), nextGeneration)
+			mocks[2].stop()
+			if _, err := c.PostOrder(t.Context(), aCredit); (err == nil) != (nextGeneration == 2) {
+				t.Errorf("with a certificate that awaits generation %d, a credit gives %v", nextGeneration, err)
+			}
+		}
+	})
+}
+
+func TestAClientFollowsOnlyARosterThatIsCertifiedInForce(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 4)
-		founders := &pb.Roster{Generation: 1, Keepers: network.GetKeepers()[:3]}
-		mocks[1].genesis = &pb.Checkpoint{Epoch: 1, Roster: founders}
-		mocks[2].stop()
-		mocks[3].stop()
-		for _, genesis := range []*pb.Checkpoint{mocks[1].genesis, {Epoch: 1}} {
-			network.GenesisHash = protocol.CheckpointHash(genesis)
-			now := &pb.GetSettingsResponse{Roster: founders, NextRoster: signedRoster(network, 2, network.GetKeepers()[1:]...)}
-			mocks[0].says(now)
-			mocks[1].says(now)
-			c, _ := newClient(t, WithRoster(network, now.GetNextRoster()), mocks, Options{})
-			if _, err := c.PostOrder(t.Context(), aCredit); (err == nil) != (genesis == mocks[1].genesis) {
-				t.Errorf("with the genesis %v, a credit gives %v", genesis, err)
+		all := network.GetKeepers()
+		first, second := &pb.Roster{Generation: 1, Keepers: all[:3]}, orderedRoster(network, 2, all[1:]...)
+		frozen := protocol.Signer{Network: protocol.NetworkID(network), Key: operatorKey}
+		thief := protocol.Signer{Network: frozen.Network, Key: mocks[0].signer.Key}
+		unlogged := frozen.HandOver(&pb.Roster{Generation: 1, Keepers: all[:1]}, thief)
+		thief.Successions = unlogged.GetSuccessions()
+		borrowed := frozen.HandOver(certified(network, first, 0), thief)
+		unsigned := certified(network, &pb.Roster{Generation: 3, Keepers: all[:1]}, 0)
+
+		c, _ := newClient(t, WithRoster(network, first), mocks, Options{})
+		follows := func(shown, want *pb.Roster, what string) {
+			t.Helper()
+			c.Learn(shown)
+			if c.Keepers()[0].GetId() != want.GetKeepers()[0].GetId() || len(c.Keepers()) != 3 || len(c.Successions()) != 0 {
+				t.Errorf("after %s it follows %v, with %d successions", what, c.Keepers(), len(c.Successions()))
 			}
+		}
+		follows(second, first, "a roster that is only ordered")
+		follows(unlogged, first, "a succession that was never logged")
+		follows(borrowed, first, "a succession with the certificate of the roster before")
+		follows(unsigned, first, "a roster that the operator has not signed")
+		c.cluster.learnRelays(thief.Relays(&pb.RelayList{Generation: 1_000_000}))
+		follows(certified(network, second, 0), second, "a thief's list of relays and a true change")
+		follows(certified(network, first, 2), second, "an old certificate")
+	})
+}
+
+func TestAClientResumesARosterThatAnEarlierReleaseStored(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 2)
+		c, _ := newClient(t, network, mocks, Options{})
+		c.Follow(&pb.Followed{Roster: &pb.Roster{Generation: 3, Keepers: network.GetKeepers()[:1]}})
+		c.Follow(&pb.Followed{Roster: orderedRoster(network, 2, network.GetKeepers()[1])})
+		if keepers := c.Keepers(); len(keepers) != 1 || keepers[0].GetId() != 2 {
+			t.Errorf("it follows %v", keepers)
 		}
 	})
 }

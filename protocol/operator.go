@@ -18,8 +18,8 @@ func OrderedRosterHash(network []byte, r *pb.Roster) []byte {
 	return canon.New("ordered-roster").Bytes(network).Bytes(RosterHash(r)).Sum()
 }
 
-// CheckRoster refuses a roster that the network's operator has not ordered.
-func CheckRoster(network *pb.Network, r *pb.Roster) error {
+// CheckOrderedRoster refuses a roster that the network's operator has not signed. A key that is frozen or replaced can still sign one.
+func CheckOrderedRoster(network *pb.Network, r *pb.Roster) error {
 	if err := CheckKeepers(r.GetKeepers()); err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ func IsProposal(r *pb.Roster) bool {
 // IsWaiting reports whether the next roster waits for its new keeper. A cancelled one has only its generation left.
 func IsWaiting(next *pb.Roster) bool { return len(next.GetKeepers()) > 0 }
 
-// OrderedRoster returns the roster that clients follow: the next if it waits, and otherwise the one in force.
+// OrderedRoster returns the last roster that was ordered: the next if it waits, and otherwise the one in force.
 func OrderedRoster(inForce, next *pb.Roster) *pb.Roster {
 	if IsWaiting(next) {
 		return next

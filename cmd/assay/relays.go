@@ -115,7 +115,7 @@ func (f *operating) changeRelays(ctx context.Context, o operator.Operator, chang
 func (f *operating) storeRelays(o operator.Operator, list *pb.RelayList) error {
 	followed, _ := o.Client.Followed()
 	return f.network.edit(o.Client.Network(), func(file *pb.Network) *pb.Network {
-		if protocol.LaterRoster(followed.GetRoster(), &pb.Roster{Generation: file.GetGeneration(), Successions: file.GetSuccessions()}) {
+		if protocol.LaterRoster(followed.GetRoster(), protocol.ListedRoster(file)) {
 			file = client.WithRoster(file, followed.GetRoster())
 		}
 		if list.GetGeneration() >= file.GetRelays().GetGeneration() {

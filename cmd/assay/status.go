@@ -105,7 +105,7 @@ func allWell(status *pb.NetworkStatus) bool {
 	}
 	return len(status.GetLeaving()) == 0 && !slices.ContainsFunc(status.GetKeepers(), func(report *pb.NetworkStatus_Report) bool {
 		s := report.GetStatus()
-		return !s.GetReady() || s.GetWaiting() != "" && !s.GetOnlyLostFiles() || !s.GetHoldsShare() || !slices.Equal(s.GetMembers(), ids)
+		return !s.GetReady() || s.GetWaiting() != "" && !s.GetOnlyLostFiles() || !s.GetHoldsShare() || s.GetOrdered() != nil || !slices.Equal(s.GetMembers(), ids)
 	})
 }
 

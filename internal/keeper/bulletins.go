@@ -21,8 +21,9 @@ import (
 
 // openBulletins makes the parts that sign each entry, and gather the other keepers' signatures. They use the rest of the keeper only once it runs.
 func (k *Keeper) openBulletins() {
-	board := &bulletins.Board{Network: k.signer.Network, Roster: func() *pb.Roster { return k.core.View().OrderedRoster() }}
+	board := &bulletins.Board{Network: k.signer.Network, Roster: k.followedRoster}
 	board.Own, board.OnContradiction = k.ID(), k.reportContradiction
+
 	k.bulletins = signer.New(signer.Config{
 		ID: k.ID(), Key: k.signer, Board: board,
 		View:          func() *ledger.View { return k.core.View() },
@@ -54,13 +55,15 @@ func (k *Keeper) reportContradiction(c bulletins.Contradiction) {
 	}
 }
 
+func (k *Keeper) followedRoster() *pb.Roster { return k.members.Followed() }
+
 // serveBulletins adds the routes for other keepers, for relays and for clients.
 func (k *Keeper) serveBulletins(peerMux *http.ServeMux) {
 	const maxRequest = 1 << 10
 	peerMux.Handle(api.NewSignerServiceHandler(k.bulletins.ForKeepers(), connect.WithReadMaxBytes(maxRequest), connect.WithCompression("gzip", nil, nil)))
 	feeds := map[string]*serve.Limits{api.SignerServiceFollowSignerProcedure: {Name: "feeds of bulletins", MaxBody: maxRequest, ExtraBytes: bulletins.MaxFeedBytes, Stream: true}}
 	k.server.Handle(api.NewSignerServiceHandler(k.bulletins.ForRelays(k.uplink.CheckListed), k.server.Options(feeds)))
-	followed := func() (*pb.Roster, *pb.RelayList) { return k.core.View().OrderedRoster(), k.uplink.RelaysAfter(0) }
+	followed := func() (*pb.Roster, *pb.RelayList) { return k.followedRoster(), k.uplink.RelaysAfter(0) }
 	hasWeight := func(host []byte) bool {
 		_, found := k.core.View().Table().Find(host)
 		return found

@@ -64,7 +64,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now, Submitted: k.toPropose.Send,
 		Backups: k.feeder, BucketReaders: reader.BucketReaders, Prove: k.bulletins.Prove,
 	})
-	poller := &polls.Service{Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now}
+	poller := &polls.Service{Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now, Followed: k.followedRoster}
 	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Health: k.health, Core: k.core}
 	operator := operatorService{reads: reader, Service: &admin.Service{
 		Renewer: serve.Renewer{
@@ -74,6 +74,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		},
 		Identity: k.identity, Keys: k.config.Keys, Shares: k.shares,
 		Health: k.health, Latest: k.latest, StartID: k.startID, VouchForDisk: k.replica.Vouch, PostOrder: k.intake.PostOrder,
+		AwaitCertified: k.members.AwaitCertified,
 	}}
 	k.uplink = uplink.New(uplink.Config{
 		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Relays: relays, Data: k.config.Data,
@@ -159,7 +160,7 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: waiting,
 		Ready: trouble == nil, FetchingProofs: errors.Is(trouble, health.ErrFetchingProofs), OnlyLostFiles: errors.Is(worst, mend.ErrLost),
 		Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
-		Epoch: last.Epoch, Roster: last.Ordered(), Leaving: k.members.Leaving(), AppliedAt: last.Stamp, Now: moment.Record,
+		Epoch: last.Epoch, Roster: k.members.Followed(), Ordered: k.members.Ordered(), Leaving: k.members.Leaving(), AppliedAt: last.Stamp, Now: moment.Record,
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
 		Backups: view.Backups(), BookedIndex: view.BookedIndex(), BackupTrouble: k.feeder.Trouble(), FedBackup: k.feeder.Fed(),
 		SignedTwoHistories: moment.Faulty, SignedUnsoundBatch: k.forgers(moment.Members), Deposed: moment.Deposed,

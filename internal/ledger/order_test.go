@@ -115,7 +115,7 @@ func TestARosterNeedsASignatureOfItsOwn(t *testing.T) {
 	order.Roster.Signature[0]++
 	wantRefusal(t, n.Post(&pb.Command{Kind: &pb.Command_Order{Order: order}}), pb.Reason_REASON_BAD_SIGNATURE)
 	accept(t, n.Order(order))
-	if err := protocol.CheckRoster(n.Network, n.Settle().After().GetRoster()); err != nil {
+	if err := protocol.CheckOrderedRoster(n.Network, n.Settle().After().GetRoster()); err != nil {
 		t.Errorf("the checkpoint's roster: %v", err)
 	}
 }

@@ -220,7 +220,7 @@ func TestClientsFollowNoRecoveryThatLacksAnyOfItsSignatures(t *testing.T) {
 	} {
 		roster := g.recovered().GetOrder().GetRoster()
 		spoil(roster.GetSuccessions()[0])
-		if err := protocol.CheckRoster(g.Network, roster); (err == nil) != (name == "nothing") {
+		if err := protocol.CheckOrderedRoster(g.Network, roster); (err == nil) != (name == "nothing") {
 			t.Errorf("with %s spoilt, it gives %v", name, err)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -143,10 +142,10 @@ func TestThePauseBetweenChangesOfKeepersStandsStillInAnOutage(t *testing.T) {
 	accept(t, g.removeLastKeeper(true))
 }
 
-func TestKnownIssueAFrozenKeysSuccessionVerifies(t *testing.T) {
+func TestAFrozenKeysSuccessionDoesNotVerify(t *testing.T) {
 	g := newGuardedNet(t)
 	accept(t, g.Post(g.takeover(false)))
 	unlogged := g.Operator.HandOver(g.Open().Roster(), inOperatorsName(g.Net, "thief"))
 	wantRefusal(t, g.Post(orderBy(g.Net, g.Operator, &pb.Order{Roster: unlogged})), pb.Reason_REASON_WRONG_KEY)
-	knownbug.Want(t, protocol.CheckRoster(g.Network, unlogged) != nil, "a client that is shown the thief's roster finds it sound")
+	equal(t, "a client that is shown the thief's roster finds it sound", protocol.CheckRoster(g.Network, unlogged) == nil, false)
 }

@@ -17,7 +17,7 @@ import (
 // NextRoster returns the roster that waits for its new keeper, what is left of a cancelled one, or nil.
 func (v *View) NextRoster() *pb.Roster { return v.nextRoster }
 
-// OrderedRoster returns the roster that clients follow.
+// OrderedRoster returns the next roster if it waits, and otherwise the one in force.
 func (v *View) OrderedRoster() *pb.Roster { return protocol.OrderedRoster(v.roster, v.nextRoster) }
 
 // WantedJoin returns the command that the next roster waits for from a keeper, or nil.

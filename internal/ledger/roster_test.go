@@ -49,7 +49,7 @@ func TestARosterWithANewKeeperWaitsForItsJoin(t *testing.T) {
 	equal(t, "it counts again", join(n, 4, 2), false)
 	equal(t, "the keeper that left signs", n.Open().WantedShare(1) != nil, false)
 	equal(t, "the new keeper's generation", n.Open().WantedShare(4).GetGeneration(), 2)
-	if err := protocol.CheckRoster(n.Network, n.Open().Roster()); err != nil || n.Open().NextRoster() != nil {
+	if err := protocol.CheckOrderedRoster(n.Network, n.Open().Roster()); err != nil || n.Open().NextRoster() != nil {
 		t.Errorf("the roster gives %v, and the next is %v", err, n.Open().NextRoster())
 	}
 }
@@ -120,6 +120,6 @@ func TestAProposalIsOnTheRecordAndChangesNothing(t *testing.T) {
 	proposal := propose("proposal", 3)
 	accept(t, n.Order(proposal))
 	equal(t, "the rosters stay", n.Open().Roster() == inForce && n.Open().NextRoster() == next, true)
-	equal(t, "clients would follow it", protocol.CheckRoster(n.Network, proposal.GetRoster()) == nil, false)
+	equal(t, "clients would follow it", protocol.CheckOrderedRoster(n.Network, proposal.GetRoster()) == nil, false)
 	equal(t, "it is remembered", slices.ContainsFunc(n.Settle().After().GetOrders(), func(o *pb.PastOrder) bool { return o.GetId() == "proposal" }), true)
 }

@@ -218,10 +218,13 @@ func (v Verifier) verifyOrder(o *pb.Order) error {
 	if o.GetRoster() == nil {
 		return nil
 	}
+	if o.GetRoster().GetInForce() != nil {
+		return malformed("an order's roster has no certificate")
+	}
 	if protocol.IsProposal(o.GetRoster()) {
 		return protocol.CheckSuccessions(v.network, o.GetRoster().GetSuccessions())
 	}
-	return protocol.CheckRoster(v.network, o.GetRoster())
+	return protocol.CheckOrderedRoster(v.network, o.GetRoster())
 }
 
 // checkCredited refuses the first unusable key that gets a credit. Every keeper waits for this before it applies the order.

@@ -21,11 +21,14 @@ const surveyTimeout = 3 * time.Second
 func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64, error) {
 	// The survey brings the client's list of keepers up to the newest roster that any of them knows.
 	survey := o.Client.Survey(ctx, surveyTimeout)
-	keepers, at := slices.Clone(o.Client.Keepers()), map[uint64]*client.Client{}
+	// A keeper that is leaving stays if the change is undone. One that is down is on its way out, and no failure.
+	isGone := func(k *pb.Keeper) bool {
+		return slices.ContainsFunc(survey.GetLeaving(), func(r *pb.NetworkStatus_Report) bool { return r.GetKeeper() == k.GetId() && r.GetStatus() == nil })
+	}
+	keepers, at := slices.DeleteFunc(slices.Clone(o.Client.Keepers()), isGone), map[uint64]*client.Client{}
 	for _, k := range keepers {
 		at[k.GetId()] = o.Client.At(k.GetId())
 	}
-	// A keeper that is leaving stays if the change is undone. One that is down is on its way out, and no failure.
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	for _, k := range o.Client.ConfirmedLeavers(survey) {

@@ -38,7 +38,7 @@ func (r *Relay) Ask(ctx context.Context, request *pb.AskRequest) (*pb.AskRespons
 		}
 		reply = new(pb.AskResponse)
 	}
-	// A new key of the operator's cancels a change under way, so the later roster can have the lower generation.
+	// The client's network file may list a roster that still waits, so the one in force can have the lower generation.
 	if now.roster.GetGeneration() != request.GetKnownGeneration() {
 		reply.Roster = now.roster
 	}

@@ -24,15 +24,7 @@ func (r *Relay) serveBulletins() {
 	service.Register(r.server)
 }
 
-// knownRoster returns the latest signed roster, or else the network file's.
-func (r *Relay) knownRoster() *pb.Roster {
-	file, signed := r.config.Network, r.state.Load().roster
-	listed := &pb.Roster{Generation: max(file.GetGeneration(), 1), Keepers: file.GetKeepers(), Successions: file.GetSuccessions()}
-	if protocol.LaterRoster(signed, listed) {
-		return signed
-	}
-	return listed
-}
+func (r *Relay) knownRoster() *pb.Roster { return r.state.Load().knownRoster() }
 
 func (r *Relay) reachSigner(keeper uint64) api.SignerServiceClient {
 	u := r.uplinkTo(keeper)

@@ -72,12 +72,11 @@ func (r *Relay) takeProbedRosters(ctx context.Context) {
 	}
 }
 
-// followRoster calls a roster's keepers from now on, unless the network file's are later.
+// followRoster calls a roster's keepers from now on.
 func (r *Relay) followRoster(ctx context.Context, roster *pb.Roster) {
-	inFile := &pb.Roster{Generation: max(r.config.Network.GetGeneration(), 1), Successions: r.config.Network.GetSuccessions()}
-	if protocol.LaterRoster(roster, inFile) {
-		r.connectTo(ctx, client.WithRoster(r.config.Network, roster).GetKeepers())
-		r.exporter.Learn(roster)
+	r.connectTo(ctx, client.WithRoster(r.config.Network, roster).GetKeepers())
+	r.exporter.Learn(roster)
+	if protocol.LaterRoster(roster, protocol.ListedRoster(r.config.Network)) {
 		r.toReport.Send()
 	}
 }

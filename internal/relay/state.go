@@ -132,17 +132,24 @@ func (s *state) withoutCopy() *state {
 	return &next
 }
 
-// takeRoster takes a later roster, if the operator has signed it.
+// takeRoster takes a roster that the keepers have certified, if it supersedes the one that the relay has.
 func (s *state) takeRoster(roster *pb.Roster) (taken bool) {
-	taken = protocol.LaterRoster(roster, s.roster) && protocol.Extends(roster.GetSuccessions(), s.roster.GetSuccessions()) &&
-		protocol.Extends(roster.GetSuccessions(), s.network.GetSuccessions()) && protocol.CheckRoster(s.network, roster) == nil
+	taken = protocol.Supersedes(roster, s.knownRoster()) && protocol.CheckRoster(s.network, roster) == nil
 	if taken {
 		s.roster = roster
 	}
 	return taken
 }
 
-// takeRelays does the same for a list of relays.
+// knownRoster returns the latest certified roster, or else the network file's.
+func (s *state) knownRoster() *pb.Roster {
+	if s.roster == nil {
+		return protocol.ListedRoster(s.network)
+	}
+	return s.roster
+}
+
+// takeRelays takes a later list of relays, if the operator has signed it.
 func (s *state) takeRelays(list *pb.RelayList) {
 	if list.GetGeneration() > s.relays.GetGeneration() && protocol.Extends(list.GetSuccessions(), s.relays.GetSuccessions()) &&
 		protocol.CheckRelays(s.network, list) == nil {

@@ -9,13 +9,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // waitingForANewcomer returns three keepers, of which the first is to be replaced by one that never starts.
-// Its relay comes after that order, so it knows only the new roster.
+// Its relay comes after that order, so its file lists only the new roster.
 func waitingForANewcomer(t *testing.T) (*network, *line) {
 	testmode.Full(t)
 	t.Parallel()
@@ -52,7 +51,7 @@ func TestANoteThroughARelayIsSealedWhileAReplacementWaitsAndAKeeperIsDown(t *tes
 	}
 }
 
-func TestKnownIssueNoBulletinsComeWhileAChangeWaitsAndAKeeperIsDown(t *testing.T) {
+func TestBulletinsComeWhileAChangeWaitsAndAKeeperIsDown(t *testing.T) {
 	const twoReadingsOfTheClocks = 10 * time.Second
 	n, viaRelay := waitingForANewcomer(t)
 	comesWithin := func(limit time.Duration) bool {
@@ -63,15 +62,15 @@ func TestKnownIssueNoBulletinsComeWhileAChangeWaitsAndAKeeperIsDown(t *testing.T
 		}
 		return false
 	}
-	// The test's clock stands still, so the record has a new entry to sign only when that is moved.
-	n.RunTo(1, pb.Phase_PHASE_WORK)
-	moveOn := func() { n.RunPast(n.Leader().GetNow() + 5_000) }
-	n.Until("a bulletin comes while all three keepers run", func() bool {
-		moveOn()
-		return comesWithin(twoReadingsOfTheClocks)
-	})
+	if !comesWithin(patience) {
+		t.Fatal("no bulletin came while all three keepers ran")
+	}
 	n.Stop(2)
-	moveOn()
-	came := comesWithin(twoReadingsOfTheClocks)
-	knownbug.Want(t, came, "two keepers of three run the record, and a bulletin came: %t", came)
+	n.RunTo(1, pb.Phase_PHASE_WORK)
+	if !comesWithin(twoReadingsOfTheClocks) {
+		t.Error("two keepers of three run the record, and no bulletin came")
+	}
+	if get(viaRelay.PostClaim(t.Context(), n.Hosts[0].Claim(n.Epoch()))).GetAcknowledgement() == nil {
+		t.Error("a claim was not acknowledged")
+	}
 }

@@ -33,6 +33,8 @@ type Service struct {
 	VouchForDisk func(ctx context.Context, snapshot []byte) error
 	// PostOrder returns nil once an order has been carried out, now or earlier.
 	PostOrder func(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error)
+	// AwaitCertified waits a moment if the roster has just changed, until clients can follow it.
+	AwaitCertified func(context.Context)
 }
 
 func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
@@ -40,6 +42,7 @@ func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*p
 	if err != nil {
 		return nil, err
 	}
+	s.AwaitCertified(ctx)
 	var addressKeys []*pb.AddressKey
 	if r.GetWithAddressKeys() {
 		addressKeys = view.AddressKeys()

@@ -30,7 +30,7 @@ type State struct {
 	Stamp int64
 }
 
-// Ordered returns the roster that clients follow.
+// Ordered returns the next roster if it waits, and otherwise the one in force.
 func (s *State) Ordered() *pb.Roster { return protocol.OrderedRoster(s.Roster, s.Next) }
 
 // Keepers returns those of both rosters, each once.
@@ -50,6 +50,8 @@ type Record struct {
 	// OnEntry fires after every entry, OnRevision when the open epoch's revision rises,
 	// and OnCall when a claim may have come before its second committee.
 	OnEntry, OnRevision, OnCall, OnFact, OnArchive wake.Signal
+	// OnRoster fires when the roster in force or the next has changed.
+	OnRoster wake.Signal
 
 	keeper   uint64
 	core     Core
@@ -81,13 +83,17 @@ func (r *Record) NoteEntry(stamp int64) {
 	view, was := r.core.View(), cmp.Or(r.State(), new(State))
 	now := &State{Epoch: view.Summary(), Roster: view.Roster(), Next: view.NextRoster(), Facts: r.core.Position().Facts, Stamp: stamp}
 	now.Seen, now.Listed = was.Seen, was.Listed
-	if now.Roster != was.Roster || now.Next != was.Next {
+	rosterChanged := now.Roster != was.Roster || now.Next != was.Next
+	if rosterChanged {
 		listed := now.Keepers()
 		now.Seen = slices.Concat(listed, protocol.KeepersNotIn(was.Seen, listed))
 		now.Listed = protocol.FindKeeper(listed, r.keeper) != nil
 	}
 	now.Removed = !now.Listed && (was.Listed || was.Removed)
 	r.state.Store(now)
+	if rosterChanged {
+		r.OnRoster.Fire()
+	}
 
 	revised := now.Epoch.GetRevision() != was.Epoch.GetRevision()
 	if revised {

@@ -84,6 +84,9 @@ type Group struct {
 	prepared atomic.Pointer[pb.Roster]
 	// signed is the latest roster of the operator's that another keeper has shown, while this one is not up to date.
 	signed atomic.Pointer[pb.Roster]
+	// certified is the last roster in force that has its certificate. It is nil until the first change.
+	certified   atomic.Pointer[pb.Roster]
+	onCertified wake.Signal
 
 	// mu guards the address book, which is the rest.
 	mu sync.Mutex
@@ -107,6 +110,8 @@ func New(config Config, peerMux *http.ServeMux) *Group {
 	peerMux.HandleFunc("GET "+rosterPath, g.serveRoster)
 	peerMux.HandleFunc("GET "+rosterInForcePath, g.serveRosterInForce)
 	peerMux.HandleFunc("GET "+awaitsVotePath, g.serveAwaitsVote)
+	peerMux.HandleFunc("GET "+inForcePath, g.serveOwnWord)
+	g.loadCertified()
 	return g
 }
 
@@ -115,7 +120,7 @@ func (g *Group) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		g.followAddresses, g.askForContacts, g.findFormerKeepers, g.trustLoneDisk, g.showRosters, g.followRoster, g.followShares, g.prepareShares,
-		g.confirmPieces,
+		g.confirmPieces, g.certifyRosters,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}
@@ -260,7 +265,7 @@ func (g *Group) hearOfKeepers(ctx context.Context) (heard []*pb.Keeper, signed *
 	}
 	for _, roster := range slices.Concat(rosters, inForce, g.shownRosters()) {
 		byPresentKey := protocol.Extends(roster.GetSuccessions(), g.successions())
-		if !byPresentKey || protocol.CheckRoster(g.Network, roster) != nil {
+		if !byPresentKey || protocol.CheckOrderedRoster(g.Network, roster) != nil {
 			continue
 		}
 		heard = append(heard, roster.GetKeepers()...)

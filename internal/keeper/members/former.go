@@ -18,7 +18,7 @@ const searchPause = 10 * time.Second
 // errEnoughRead ends the reading of an epoch.
 var errEnoughRead = errors.New("the rest is not needed")
 
-// Leaving returns the keepers that clients no longer follow, and that still vote or hold a share in force.
+// Leaving returns the keepers that the last roster ordered lacks, and that still vote or hold a share in force.
 func (g *Group) Leaving() []*pb.Keeper {
 	last, voters := g.Latest.State(), g.Replica.Status().Members
 	ids := slices.Concat(setup.IDs(last.Roster.GetKeepers()), voters)

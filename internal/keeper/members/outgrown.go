@@ -84,7 +84,7 @@ func (g *Group) haltIfOutgrown(i peer.Introduction) {
 		return
 	}
 	keyOf := func(id uint64) ed25519.PublicKey { return protocol.FindKeeper(shown.GetKeepers(), id).GetKey() }
-	if i.CheckSender(keyOf) != nil || protocol.CheckRoster(g.Network, shown) != nil {
+	if i.CheckSender(keyOf) != nil || protocol.CheckOrderedRoster(g.Network, shown) != nil {
 		return
 	}
 	why, err := ErrOldFile, error(nil)

@@ -42,7 +42,7 @@ func (g *Group) takeHandover(message []byte) {
 		return
 	}
 	shown, own := handover.GetRoster(), g.Latest.State().Roster
-	if shown.GetGeneration() <= own.GetGeneration() || protocol.FindKeeper(shown.GetKeepers(), g.ID) == nil || protocol.CheckRoster(g.Network, shown) != nil {
+	if shown.GetGeneration() <= own.GetGeneration() || protocol.FindKeeper(shown.GetKeepers(), g.ID) == nil || protocol.CheckOrderedRoster(g.Network, shown) != nil {
 		return
 	}
 	dealt, err := keys.Ceremony(shown, handover.GetOldCommits()).Group(handover.GetDeals())

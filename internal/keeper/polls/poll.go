@@ -35,6 +35,8 @@ type Service struct {
 	Health *health.Monitor
 	// Now returns record time.
 	Now func() int64
+	// Followed returns the roster that clients should follow.
+	Followed func() *pb.Roster
 	// RelaysAfter returns the list of relays if it is later than a generation.
 	RelaysAfter func(generation uint64) *pb.RelayList
 
@@ -101,7 +103,7 @@ func (s *Service) Watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchRespon
 	if summary := view.Summary(); len(summary.GetChallenge()) > 0 && summary.GetSeal() == nil {
 		answer.CheckpointHash = view.CheckpointHash()
 	}
-	if roster := view.OrderedRoster(); roster.GetGeneration() != r.GetKnownGeneration() {
+	if roster := s.Followed(); roster.GetGeneration() != r.GetKnownGeneration() {
 		answer.Roster = roster
 	}
 	class := answer.GetStanding().GetAccount().GetClass()

@@ -93,7 +93,7 @@ func (s Service) SignClock(ctx context.Context, r *pb.SignClockRequest) (*pb.Sig
 	if err != nil {
 		return nil, err
 	}
-	reading := &pb.ClockReading{Keeper: own.ID, Now: own.Now(), Revision: view.Summary().GetRevision(), Generation: view.OrderedRoster().GetGeneration()}
+	reading := &pb.ClockReading{Keeper: own.ID, Now: own.Now(), Revision: view.Summary().GetRevision(), Generation: view.Roster().GetGeneration()}
 	reading.Signature = own.Key.Sign(protocol.ClockHash(own.Key.Network, r.GetRoot(), reading))
 	return &pb.SignClockResponse{Reading: reading}, nil
 }

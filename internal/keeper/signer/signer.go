@@ -107,7 +107,7 @@ func (s *Signer) sign(a applied) error {
 	}
 	newsHash := sha256.Sum256(news)
 	signed := &entry{bulletin: &pb.Bulletin{
-		Index: a.entry.GetIndex(), Stamp: a.entry.GetStamp(), Generation: a.after.OrderedRoster().GetGeneration(), NewsHash: newsHash[:],
+		Index: a.entry.GetIndex(), Stamp: a.entry.GetStamp(), Generation: a.after.Roster().GetGeneration(), NewsHash: newsHash[:],
 	}}
 	if leaves := s.accepted(a); len(leaves) > 0 {
 		tree := merkle.New(leaves)
@@ -177,9 +177,7 @@ func (e *entry) leaves() []merkle.Hash {
 // for a refusal, for a repeat of a post that this keeper has not lately logged, and if no other keeper signs in time.
 func (s *Signer) Prove(ctx context.Context, posts []*pb.Command, results []ledger.Result) []*pb.Acknowledgement {
 	acknowledgements, view := make([]*pb.Acknowledgement, len(posts)), s.View()
-	// Clients no longer take the signature of a keeper that is being replaced, so with one more down each post would wait in vain.
-	leavers := protocol.KeepersNotIn(view.Roster().GetKeepers(), view.OrderedRoster().GetKeepers())
-	if view.Rules() < protocol.Version7 || len(leavers) > 0 {
+	if view.Rules() < protocol.Version7 {
 		return acknowledgements
 	}
 	ctx, cancel := context.WithTimeout(ctx, proofWait)

@@ -74,7 +74,7 @@ func (f *feed) next() (*pb.FollowResponse, error) {
 	}
 	message := &pb.FollowResponse{Epoch: view.Summary(), Facts: f.Latest.State().Facts, Relays: f.RelaysAfter(f.relaysGeneration)}
 	f.relaysGeneration = max(f.relaysGeneration, message.GetRelays().GetGeneration())
-	if roster := view.OrderedRoster(); protocol.LaterRoster(roster, f.roster) {
+	if roster := f.Polls.Followed(); roster != f.roster {
 		message.Roster, f.roster = roster, roster
 	}
 	seal := message.GetEpoch().GetSeal()

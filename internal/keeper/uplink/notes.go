@@ -43,9 +43,8 @@ func (s *Service) PassNotes(ctx context.Context, r *pb.PassNotesRequest) (*pb.Pa
 	checked, err := s.hold(r.GetClaims())
 	serve.Charge(ctx, time.Duration(checked)*serve.SignatureWork)
 	if err == nil {
-		// Relays have dropped a keeper that is being replaced, but its word counts until the newcomer joins.
-		last := s.Latest.State()
-		s.passOn(r.GetClaims(), protocol.KeepersNotIn(last.Roster.GetKeepers(), last.Ordered().GetKeepers()))
+		// Relays do not call a newcomer yet, but its word counts from the moment that it joins.
+		s.passOn(r.GetClaims(), protocol.KeepersNotIn(s.Latest.State().Keepers(), s.Polls.Followed().GetKeepers()))
 	}
 	return new(pb.PassNotesResponse), err
 }

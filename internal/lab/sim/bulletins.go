@@ -21,7 +21,7 @@ func (p *process) checkBulletin(entry *pb.Entry, results []ledger.Result, after 
 			content = append(content, protocol.AcceptedHash(p.w.id, command, results[i].Receipt)...)
 		}
 	}
-	own := bulletin{entry.GetStamp(), after.OrderedRoster().GetGeneration(), sha256.Sum256(content)}
+	own := bulletin{entry.GetStamp(), after.Roster().GetGeneration(), sha256.Sum256(content)}
 	if p.w.bulletins == nil {
 		p.w.bulletins = map[uint64]bulletin{}
 	}

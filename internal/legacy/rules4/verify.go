@@ -130,7 +130,7 @@ func (v Verifier) verifyOrder(o *pb.Order) error {
 	if protocol.IsProposal(o.GetRoster()) {
 		return protocol.CheckSuccessions(v.network, o.GetRoster().GetSuccessions())
 	}
-	return protocol.CheckRoster(v.network, o.GetRoster())
+	return protocol.CheckOrderedRoster(v.network, o.GetRoster())
 }
 
 func (v Verifier) verifyProof(o *pb.Opening) error {

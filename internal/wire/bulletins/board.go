@@ -117,6 +117,9 @@ func (b *Board) publish(end *signed) bool {
 func (b *Board) confirm(wanted *pb.Bulletin) *pb.Bulletin {
 	checker, hash := b.checker(), protocol.BulletinHash(b.Network, wanted)
 	needed := protocol.KeepersForABulletin(len(checker.Roster.GetKeepers()))
+	if wanted.GetGeneration() > checker.Roster.GetGeneration() {
+		return nil // clients would refuse it until that roster is certified
+	}
 	var alike []*pb.KeeperSignature
 	for keeper := range b.signed {
 		if own := b.signedBy(keeper, wanted.GetIndex()); len(own.GetSignatures()) == 1 && areAlike(own, wanted) {

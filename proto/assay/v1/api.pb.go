@@ -1368,9 +1368,11 @@ type GetStatusResponse struct {
 	// What the record waits for, if it is not running.
 	Waiting string `protobuf:"bytes,7,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	Epoch   *Epoch `protobuf:"bytes,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The last one that was ordered. It may still wait for its new keeper.
+	// The one in force, which clients follow.
 	Roster *Roster `protobuf:"bytes,9,opt,name=roster,proto3" json:"roster,omitempty"`
-	Now    int64   `protobuf:"varint,10,opt,name=now,proto3" json:"now,omitempty"`
+	// A later one that has been ordered. It waits for its new keeper, or for its certificate.
+	Ordered *Roster `protobuf:"bytes,70009,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Now     int64   `protobuf:"varint,10,opt,name=now,proto3" json:"now,omitempty"`
 	// Drawn anew each time the keeper starts.
 	StartId []byte `protobuf:"bytes,11,opt,name=start_id,json=startId,proto3" json:"start_id,omitempty"`
 	// It has a leader, and keeps up with the other keepers.
@@ -1396,7 +1398,7 @@ type GetStatusResponse struct {
 	Version string `protobuf:"bytes,26,opt,name=version,proto3" json:"version,omitempty"`
 	// Set if the keeper serves, but is not ready because it still lacks proofs that it may have lost.
 	FetchingProofs bool `protobuf:"varint,40,opt,name=fetching_proofs,json=fetchingProofs,proto3" json:"fetching_proofs,omitempty"`
-	// Keepers that `roster` lacks, and that go on counting until their successor has caught up.
+	// Keepers that the last roster ordered lacks, and that go on counting until their successor has caught up.
 	Leaving []*Keeper `protobuf:"bytes,70,rep,name=leaving,proto3" json:"leaving,omitempty"`
 	// The backups that are listed or fed, and the last entry that decided an order or settled an epoch.
 	Backups     []*Backup `protobuf:"bytes,90,rep,name=backups,proto3" json:"backups,omitempty"`
@@ -1507,6 +1509,13 @@ func (x *GetStatusResponse) GetEpoch() *Epoch {
 func (x *GetStatusResponse) GetRoster() *Roster {
 	if x != nil {
 		return x.Roster
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetOrdered() *Roster {
+	if x != nil {
+		return x.Ordered
 	}
 	return nil
 }
@@ -4079,7 +4088,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\xaa\b\n" +
+	"\x10GetStatusRequest\"\xd8\b\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -4091,7 +4100,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"recovering\x12\x18\n" +
 	"\awaiting\x18\a \x01(\tR\awaiting\x12%\n" +
 	"\x05epoch\x18\b \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12(\n" +
-	"\x06roster\x18\t \x01(\v2\x10.assay.v1.RosterR\x06roster\x12\x10\n" +
+	"\x06roster\x18\t \x01(\v2\x10.assay.v1.RosterR\x06roster\x12,\n" +
+	"\aordered\x18\xf9\xa2\x04 \x01(\v2\x10.assay.v1.RosterR\aordered\x12\x10\n" +
 	"\x03now\x18\n" +
 	" \x01(\x03R\x03now\x12\x19\n" +
 	"\bstart_id\x18\v \x01(\fR\astartId\x12\x14\n" +
@@ -4451,121 +4461,122 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	75,  // 19: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
 	62,  // 20: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
 	63,  // 21: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	76,  // 22: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	77,  // 23: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	62,  // 24: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	59,  // 25: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	59,  // 26: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	78,  // 27: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	79,  // 28: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
-	62,  // 29: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	79,  // 30: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 31: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
-	60,  // 32: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	79,  // 33: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 34: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	60,  // 35: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	79,  // 36: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 37: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
-	80,  // 38: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	80,  // 39: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	80,  // 40: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	79,  // 41: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 42: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
-	37,  // 43: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	79,  // 44: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 45: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
-	81,  // 46: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	79,  // 47: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 48: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
-	81,  // 49: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	79,  // 50: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 51: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
-	81,  // 52: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	79,  // 53: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 54: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
-	82,  // 55: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	79,  // 56: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 57: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
-	83,  // 58: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
-	79,  // 59: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 60: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
-	84,  // 61: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
-	79,  // 62: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 63: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	60,  // 64: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	85,  // 65: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	86,  // 66: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	87,  // 67: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	88,  // 68: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	89,  // 69: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	90,  // 70: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	62,  // 71: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	80,  // 72: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	81,  // 73: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	89,  // 74: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	57,  // 75: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	56,  // 76: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
-	24,  // 77: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,   // 78: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,   // 79: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,   // 80: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
-	7,   // 81: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	9,   // 82: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	11,  // 83: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	17,  // 84: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13,  // 85: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	15,  // 86: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	19,  // 87: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	21,  // 88: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	23,  // 89: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	28,  // 90: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	30,  // 91: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	32,  // 92: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	34,  // 93: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	36,  // 94: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	39,  // 95: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	41,  // 96: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	43,  // 97: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	45,  // 98: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	47,  // 99: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	49,  // 100: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
-	51,  // 101: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
-	53,  // 102: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	55,  // 103: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	26,  // 104: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,   // 105: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,   // 106: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,   // 107: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
-	8,   // 108: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	10,  // 109: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	12,  // 110: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	18,  // 111: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14,  // 112: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	16,  // 113: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	20,  // 114: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	22,  // 115: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	24,  // 116: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	29,  // 117: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	31,  // 118: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	33,  // 119: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	35,  // 120: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	38,  // 121: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	40,  // 122: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	42,  // 123: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	44,  // 124: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	46,  // 125: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	48,  // 126: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	50,  // 127: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
-	52,  // 128: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
-	54,  // 129: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	58,  // 130: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	27,  // 131: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	105, // [105:132] is the sub-list for method output_type
-	78,  // [78:105] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	63,  // 22: assay.v1.GetStatusResponse.ordered:type_name -> assay.v1.Roster
+	76,  // 23: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	77,  // 24: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	62,  // 25: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	59,  // 26: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	59,  // 27: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	78,  // 28: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	79,  // 29: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
+	62,  // 30: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	79,  // 31: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 32: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
+	60,  // 33: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	79,  // 34: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 35: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	60,  // 36: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	79,  // 37: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 38: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
+	80,  // 39: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	80,  // 40: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	80,  // 41: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	79,  // 42: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 43: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
+	37,  // 44: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	79,  // 45: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 46: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
+	81,  // 47: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	79,  // 48: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 49: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
+	81,  // 50: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	79,  // 51: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 52: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
+	81,  // 53: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	79,  // 54: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 55: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
+	82,  // 56: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	79,  // 57: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 58: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
+	83,  // 59: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	79,  // 60: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
+	79,  // 61: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
+	84,  // 62: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	79,  // 63: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 64: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	60,  // 65: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	85,  // 66: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	86,  // 67: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	87,  // 68: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	88,  // 69: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	89,  // 70: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	90,  // 71: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	62,  // 72: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	80,  // 73: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	81,  // 74: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	89,  // 75: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	57,  // 76: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	56,  // 77: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
+	24,  // 78: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,   // 79: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,   // 80: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,   // 81: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
+	7,   // 82: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	9,   // 83: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	11,  // 84: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	17,  // 85: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13,  // 86: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	15,  // 87: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	19,  // 88: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	21,  // 89: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	23,  // 90: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	28,  // 91: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	30,  // 92: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	32,  // 93: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	34,  // 94: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	36,  // 95: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	39,  // 96: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	41,  // 97: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	43,  // 98: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	45,  // 99: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	47,  // 100: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	49,  // 101: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	51,  // 102: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	53,  // 103: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	55,  // 104: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	26,  // 105: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,   // 106: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,   // 107: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,   // 108: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
+	8,   // 109: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	10,  // 110: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	12,  // 111: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	18,  // 112: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14,  // 113: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	16,  // 114: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	20,  // 115: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	22,  // 116: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	24,  // 117: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	29,  // 118: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	31,  // 119: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	33,  // 120: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	35,  // 121: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	38,  // 122: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	40,  // 123: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	42,  // 124: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	44,  // 125: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	46,  // 126: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	48,  // 127: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	50,  // 128: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	52,  // 129: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	54,  // 130: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	58,  // 131: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	27,  // 132: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	106, // [106:133] is the sub-list for method output_type
+	79,  // [79:106] is the sub-list for method input_type
+	79,  // [79:79] is the sub-list for extension type_name
+	79,  // [79:79] is the sub-list for extension extendee
+	0,   // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }

@@ -29,7 +29,7 @@ type Bulletin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Stamp int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// That of the last roster that was ordered.
+	// That of the roster in force.
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The SHA-256 of the News after the entry, in binary form.
 	NewsHash []byte `protobuf:"bytes,4,opt,name=news_hash,json=newsHash,proto3" json:"news_hash,omitempty"`
@@ -303,7 +303,7 @@ type ClockReading struct {
 	Keeper uint64                 `protobuf:"varint,1,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	// Record time.
 	Now int64 `protobuf:"varint,2,opt,name=now,proto3" json:"now,omitempty"`
-	// Epoch.revision as it had it, and the last roster that was ordered by then.
+	// Epoch.revision as it had it, and the roster in force then.
 	Revision   uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Signature  []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`

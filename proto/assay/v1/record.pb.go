@@ -1285,7 +1285,9 @@ type Roster struct {
 	// first roster, and from one that was ordered under rules 1.
 	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	// They lead to the key that signed, which is the operator's while this roster is in force.
-	Successions   []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
+	Successions []*Succession `protobuf:"bytes,60,rep,name=successions,proto3" json:"successions,omitempty"`
+	// What lets clients follow it. It is no part of the record.
+	InForce       *InForce `protobuf:"bytes,71000,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1355,6 +1357,68 @@ func (x *Roster) GetSuccessions() []*Succession {
 	return nil
 }
 
+func (x *Roster) GetInForce() *InForce {
+	if x != nil {
+		return x.InForce
+	}
+	return nil
+}
+
+// The keepers' certificate that a roster, with its successions, has come into force.
+type InForce struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the last roster that had been ordered to follow it, or 0.
+	NextGeneration uint64 `protobuf:"varint,1,opt,name=next_generation,json=nextGeneration,proto3" json:"next_generation,omitempty"`
+	// By the group key.
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InForce) Reset() {
+	*x = InForce{}
+	mi := &file_assay_v1_record_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InForce) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InForce) ProtoMessage() {}
+
+func (x *InForce) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InForce.ProtoReflect.Descriptor instead.
+func (*InForce) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *InForce) GetNextGeneration() uint64 {
+	if x != nil {
+		return x.NextGeneration
+	}
+	return 0
+}
+
+func (x *InForce) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // The rules' settings for one epoch.
 type Params struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1391,7 +1455,7 @@ type Params struct {
 
 func (x *Params) Reset() {
 	*x = Params{}
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1467,7 @@ func (x *Params) String() string {
 func (*Params) ProtoMessage() {}
 
 func (x *Params) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[8]
+	mi := &file_assay_v1_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1480,7 @@ func (x *Params) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Params.ProtoReflect.Descriptor instead.
 func (*Params) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Params) GetPuzzle() string {
@@ -1587,7 +1651,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1663,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[9]
+	mi := &file_assay_v1_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1676,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Account) GetKey() []byte {
@@ -1766,7 +1830,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1842,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[10]
+	mi := &file_assay_v1_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1855,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Absence) GetLeasedUntil() uint64 {
@@ -1841,7 +1905,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1917,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1930,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Lease) GetHost() []byte {
@@ -1903,7 +1967,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1979,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +1992,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Totals) GetCredited() uint64 {
@@ -2021,7 +2085,7 @@ type PastOrder struct {
 
 func (x *PastOrder) Reset() {
 	*x = PastOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2097,7 @@ func (x *PastOrder) String() string {
 func (*PastOrder) ProtoMessage() {}
 
 func (x *PastOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2110,7 @@ func (x *PastOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastOrder.ProtoReflect.Descriptor instead.
 func (*PastOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PastOrder) GetId() string {
@@ -2110,7 +2174,7 @@ type Cutoff struct {
 
 func (x *Cutoff) Reset() {
 	*x = Cutoff{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2186,7 @@ func (x *Cutoff) String() string {
 func (*Cutoff) ProtoMessage() {}
 
 func (x *Cutoff) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2199,7 @@ func (x *Cutoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cutoff.ProtoReflect.Descriptor instead.
 func (*Cutoff) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cutoff) GetSubject() string {
@@ -2177,7 +2241,7 @@ type TableOrigin struct {
 
 func (x *TableOrigin) Reset() {
 	*x = TableOrigin{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2253,7 @@ func (x *TableOrigin) String() string {
 func (*TableOrigin) ProtoMessage() {}
 
 func (x *TableOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2266,7 @@ func (x *TableOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
 func (*TableOrigin) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TableOrigin) GetParams() *Params {
@@ -2248,7 +2312,7 @@ type Class struct {
 
 func (x *Class) Reset() {
 	*x = Class{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2324,7 @@ func (x *Class) String() string {
 func (*Class) ProtoMessage() {}
 
 func (x *Class) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2337,7 @@ func (x *Class) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Class.ProtoReflect.Descriptor instead.
 func (*Class) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Class) GetName() string {
@@ -2373,7 +2437,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2449,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2462,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -2651,7 +2715,7 @@ type ListedBackup struct {
 
 func (x *ListedBackup) Reset() {
 	*x = ListedBackup{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2727,7 @@ func (x *ListedBackup) String() string {
 func (*ListedBackup) ProtoMessage() {}
 
 func (x *ListedBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2740,7 @@ func (x *ListedBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedBackup.ProtoReflect.Descriptor instead.
 func (*ListedBackup) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListedBackup) GetId() uint64 {
@@ -2716,7 +2780,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2792,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2805,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -2821,7 +2885,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2897,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2910,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -2934,7 +2998,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3010,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3023,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -3043,7 +3107,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3119,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3132,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -3112,7 +3176,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3188,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3201,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -3246,7 +3310,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3322,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3335,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -3347,7 +3411,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3423,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3436,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -3447,7 +3511,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3523,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3536,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -3557,7 +3621,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3633,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3646,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -3617,7 +3681,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3693,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3706,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Join) GetKeeper() uint64 {
@@ -3673,7 +3737,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3749,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3762,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Dealing) GetOldCommits() [][]byte {
@@ -3733,7 +3797,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3809,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3822,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Escrow) GetKeeper() uint64 {
@@ -3786,7 +3850,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +3862,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +3875,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Confirmation) GetKeeper() uint64 {
@@ -3844,7 +3908,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +3920,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +3933,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Heartbeat) GetSince() int64 {
@@ -3916,7 +3980,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3928,7 +3992,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3941,7 +4005,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Notes) GetKeeper() uint64 {
@@ -3994,7 +4058,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4070,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4083,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Closing) GetEpoch() uint64 {
@@ -4068,7 +4132,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4080,7 +4144,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4093,7 +4157,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -4123,7 +4187,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4199,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4212,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -4189,7 +4253,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4201,7 +4265,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4278,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -4282,7 +4346,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +4358,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4307,7 +4371,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -4429,7 +4493,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +4505,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4518,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Order) GetId() string {
@@ -4743,7 +4807,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4755,7 +4819,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4768,7 +4832,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Upgrade) GetVersion() uint32 {
@@ -4798,7 +4862,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +4874,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +4887,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Readiness) GetKeeper() uint64 {
@@ -4869,7 +4933,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +4945,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +4958,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Grant) GetKey() []byte {
@@ -4960,7 +5024,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4972,7 +5036,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4985,7 +5049,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Spending) GetHour() uint64 {
@@ -5022,7 +5086,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5034,7 +5098,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5047,7 +5111,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Usage) GetKey() []byte {
@@ -5087,7 +5151,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5099,7 +5163,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5112,7 +5176,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecoveryKey) GetKey() []byte {
@@ -5167,7 +5231,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +5243,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5192,7 +5256,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Recovery) GetKey() *RecoveryKey {
@@ -5248,7 +5312,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5260,7 +5324,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5273,7 +5337,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RecoveryStep) GetAppoint() *RecoveryKey {
@@ -5323,7 +5387,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5335,7 +5399,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5348,7 +5412,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -5376,7 +5440,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +5452,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,7 +5465,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -5435,7 +5499,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5447,7 +5511,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5460,7 +5524,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -5545,7 +5609,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5557,7 +5621,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5570,7 +5634,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -5704,7 +5768,7 @@ type MachineChange struct {
 
 func (x *MachineChange) Reset() {
 	*x = MachineChange{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5716,7 +5780,7 @@ func (x *MachineChange) String() string {
 func (*MachineChange) ProtoMessage() {}
 
 func (x *MachineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5729,7 +5793,7 @@ func (x *MachineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
 func (*MachineChange) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MachineChange) GetMachine() []byte {
@@ -5769,7 +5833,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5781,7 +5845,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5794,7 +5858,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Token) GetKey() []byte {
@@ -5847,7 +5911,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5859,7 +5923,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5872,7 +5936,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Enrolment) GetEpoch() uint64 {
@@ -5959,7 +6023,7 @@ type Payee struct {
 
 func (x *Payee) Reset() {
 	*x = Payee{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5971,7 +6035,7 @@ func (x *Payee) String() string {
 func (*Payee) ProtoMessage() {}
 
 func (x *Payee) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5984,7 +6048,7 @@ func (x *Payee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payee.ProtoReflect.Descriptor instead.
 func (*Payee) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Payee) GetAddress() string {
@@ -6078,7 +6142,7 @@ type EncryptedAddress struct {
 
 func (x *EncryptedAddress) Reset() {
 	*x = EncryptedAddress{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6090,7 +6154,7 @@ func (x *EncryptedAddress) String() string {
 func (*EncryptedAddress) ProtoMessage() {}
 
 func (x *EncryptedAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6103,7 +6167,7 @@ func (x *EncryptedAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncryptedAddress.ProtoReflect.Descriptor instead.
 func (*EncryptedAddress) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EncryptedAddress) GetKeyNumber() uint64 {
@@ -6142,7 +6206,7 @@ type AddressKey struct {
 
 func (x *AddressKey) Reset() {
 	*x = AddressKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6154,7 +6218,7 @@ func (x *AddressKey) String() string {
 func (*AddressKey) ProtoMessage() {}
 
 func (x *AddressKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6167,7 +6231,7 @@ func (x *AddressKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressKey.ProtoReflect.Descriptor instead.
 func (*AddressKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AddressKey) GetNumber() uint64 {
@@ -6208,7 +6272,7 @@ type SecretCopy struct {
 
 func (x *SecretCopy) Reset() {
 	*x = SecretCopy{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6220,7 +6284,7 @@ func (x *SecretCopy) String() string {
 func (*SecretCopy) ProtoMessage() {}
 
 func (x *SecretCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6233,7 +6297,7 @@ func (x *SecretCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretCopy.ProtoReflect.Descriptor instead.
 func (*SecretCopy) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SecretCopy) GetReader() []byte {
@@ -6261,7 +6325,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6273,7 +6337,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6286,7 +6350,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -6328,7 +6392,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6340,7 +6404,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6353,7 +6417,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -6450,7 +6514,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6462,7 +6526,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6475,7 +6539,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -6787,7 +6851,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6799,7 +6863,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6812,7 +6876,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -6855,7 +6919,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6867,7 +6931,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6880,7 +6944,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -6937,7 +7001,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6949,7 +7013,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6962,7 +7026,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -7003,7 +7067,7 @@ type SealedClass struct {
 
 func (x *SealedClass) Reset() {
 	*x = SealedClass{}
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7015,7 +7079,7 @@ func (x *SealedClass) String() string {
 func (*SealedClass) ProtoMessage() {}
 
 func (x *SealedClass) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7028,7 +7092,7 @@ func (x *SealedClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
 func (*SealedClass) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SealedClass) GetName() string {
@@ -7101,7 +7165,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7113,7 +7177,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7126,7 +7190,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -7259,7 +7323,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7271,7 +7335,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7284,7 +7348,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -7410,7 +7474,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7422,7 +7486,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7435,7 +7499,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -7611,7 +7675,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[69]
+	mi := &file_assay_v1_record_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7623,7 +7687,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[69]
+	mi := &file_assay_v1_record_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7636,7 +7700,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -7784,7 +7848,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[70]
+	mi := &file_assay_v1_record_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7796,7 +7860,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[70]
+	mi := &file_assay_v1_record_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7809,7 +7873,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{70}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -7856,7 +7920,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[71]
+	mi := &file_assay_v1_record_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7868,7 +7932,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[71]
+	mi := &file_assay_v1_record_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7881,7 +7945,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{71}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -7980,7 +8044,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[72]
+	mi := &file_assay_v1_record_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7992,7 +8056,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[72]
+	mi := &file_assay_v1_record_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8005,7 +8069,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{72}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -8148,7 +8212,7 @@ type ClassEpoch struct {
 
 func (x *ClassEpoch) Reset() {
 	*x = ClassEpoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[73]
+	mi := &file_assay_v1_record_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8160,7 +8224,7 @@ func (x *ClassEpoch) String() string {
 func (*ClassEpoch) ProtoMessage() {}
 
 func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[73]
+	mi := &file_assay_v1_record_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8173,7 +8237,7 @@ func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
 func (*ClassEpoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{73}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ClassEpoch) GetName() string {
@@ -8338,7 +8402,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[74]
+	mi := &file_assay_v1_record_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8350,7 +8414,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[74]
+	mi := &file_assay_v1_record_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8363,7 +8427,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{74}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -8679,7 +8743,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[75]
+	mi := &file_assay_v1_record_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8691,7 +8755,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[75]
+	mi := &file_assay_v1_record_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8704,7 +8768,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{75}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -8782,7 +8846,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\fR\x03key\x12\x1a\n" +
-	"\bidentity\x18\x05 \x01(\fR\bidentity\"\xc4\x01\n" +
+	"\bidentity\x18\x05 \x01(\fR\bidentity\"\xf4\x01\n" +
 	"\x06Roster\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -8790,7 +8854,11 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\akeepers\x18\x02 \x03(\v2\x10.assay.v1.KeeperR\akeepers\x12\x18\n" +
 	"\acommits\x18\x03 \x03(\fR\acommits\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x126\n" +
-	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\"\xb2\x04\n" +
+	"\vsuccessions\x18< \x03(\v2\x14.assay.v1.SuccessionR\vsuccessions\x12.\n" +
+	"\bin_force\x18ت\x04 \x01(\v2\x11.assay.v1.InForceR\ainForce\"P\n" +
+	"\aInForce\x12'\n" +
+	"\x0fnext_generation\x18\x01 \x01(\x04R\x0enextGeneration\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb2\x04\n" +
 	"\x06Params\x12\x16\n" +
 	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x1b\n" +
@@ -9637,7 +9705,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -9657,74 +9725,75 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Relay)(nil),            // 15: assay.v1.Relay
 	(*Keeper)(nil),           // 16: assay.v1.Keeper
 	(*Roster)(nil),           // 17: assay.v1.Roster
-	(*Params)(nil),           // 18: assay.v1.Params
-	(*Account)(nil),          // 19: assay.v1.Account
-	(*Absence)(nil),          // 20: assay.v1.Absence
-	(*Lease)(nil),            // 21: assay.v1.Lease
-	(*Totals)(nil),           // 22: assay.v1.Totals
-	(*PastOrder)(nil),        // 23: assay.v1.PastOrder
-	(*Cutoff)(nil),           // 24: assay.v1.Cutoff
-	(*TableOrigin)(nil),      // 25: assay.v1.TableOrigin
-	(*Class)(nil),            // 26: assay.v1.Class
-	(*Checkpoint)(nil),       // 27: assay.v1.Checkpoint
-	(*ListedBackup)(nil),     // 28: assay.v1.ListedBackup
-	(*Backup)(nil),           // 29: assay.v1.Backup
-	(*Claim)(nil),            // 30: assay.v1.Claim
-	(*Opening)(nil),          // 31: assay.v1.Opening
-	(*Seat)(nil),             // 32: assay.v1.Seat
-	(*Ballot)(nil),           // 33: assay.v1.Ballot
-	(*Goodbye)(nil),          // 34: assay.v1.Goodbye
-	(*Receipt)(nil),          // 35: assay.v1.Receipt
-	(*Ruling)(nil),           // 36: assay.v1.Ruling
-	(*Call)(nil),             // 37: assay.v1.Call
-	(*Join)(nil),             // 38: assay.v1.Join
-	(*Dealing)(nil),          // 39: assay.v1.Dealing
-	(*Escrow)(nil),           // 40: assay.v1.Escrow
-	(*Confirmation)(nil),     // 41: assay.v1.Confirmation
-	(*Heartbeat)(nil),        // 42: assay.v1.Heartbeat
-	(*Notes)(nil),            // 43: assay.v1.Notes
-	(*Closing)(nil),          // 44: assay.v1.Closing
-	(*Backlog)(nil),          // 45: assay.v1.Backlog
-	(*Finding)(nil),          // 46: assay.v1.Finding
-	(*Share)(nil),            // 47: assay.v1.Share
-	(*Transfer)(nil),         // 48: assay.v1.Transfer
-	(*Order)(nil),            // 49: assay.v1.Order
-	(*Upgrade)(nil),          // 50: assay.v1.Upgrade
-	(*Readiness)(nil),        // 51: assay.v1.Readiness
-	(*Grant)(nil),            // 52: assay.v1.Grant
-	(*Spending)(nil),         // 53: assay.v1.Spending
-	(*Usage)(nil),            // 54: assay.v1.Usage
-	(*RecoveryKey)(nil),      // 55: assay.v1.RecoveryKey
-	(*Recovery)(nil),         // 56: assay.v1.Recovery
-	(*RecoveryStep)(nil),     // 57: assay.v1.RecoveryStep
-	(*Recall)(nil),           // 58: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 59: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 60: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 61: assay.v1.OwnerOrder
-	(*MachineChange)(nil),    // 62: assay.v1.MachineChange
-	(*Token)(nil),            // 63: assay.v1.Token
-	(*Enrolment)(nil),        // 64: assay.v1.Enrolment
-	(*Payee)(nil),            // 65: assay.v1.Payee
-	(*EncryptedAddress)(nil), // 66: assay.v1.EncryptedAddress
-	(*AddressKey)(nil),       // 67: assay.v1.AddressKey
-	(*SecretCopy)(nil),       // 68: assay.v1.SecretCopy
-	(*Held)(nil),             // 69: assay.v1.Held
-	(*Instruction)(nil),      // 70: assay.v1.Instruction
-	(*Command)(nil),          // 71: assay.v1.Command
-	(*Witness)(nil),          // 72: assay.v1.Witness
-	(*Batch)(nil),            // 73: assay.v1.Batch
-	(*Entry)(nil),            // 74: assay.v1.Entry
-	(*SealedClass)(nil),      // 75: assay.v1.SealedClass
-	(*Seal)(nil),             // 76: assay.v1.Seal
-	(*Fact)(nil),             // 77: assay.v1.Fact
-	(*Payout)(nil),           // 78: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 79: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 80: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 81: assay.v1.HostRecord
-	(*Counts)(nil),           // 82: assay.v1.Counts
-	(*ClassEpoch)(nil),       // 83: assay.v1.ClassEpoch
-	(*Epoch)(nil),            // 84: assay.v1.Epoch
-	(*Refusal)(nil),          // 85: assay.v1.Refusal
+	(*InForce)(nil),          // 18: assay.v1.InForce
+	(*Params)(nil),           // 19: assay.v1.Params
+	(*Account)(nil),          // 20: assay.v1.Account
+	(*Absence)(nil),          // 21: assay.v1.Absence
+	(*Lease)(nil),            // 22: assay.v1.Lease
+	(*Totals)(nil),           // 23: assay.v1.Totals
+	(*PastOrder)(nil),        // 24: assay.v1.PastOrder
+	(*Cutoff)(nil),           // 25: assay.v1.Cutoff
+	(*TableOrigin)(nil),      // 26: assay.v1.TableOrigin
+	(*Class)(nil),            // 27: assay.v1.Class
+	(*Checkpoint)(nil),       // 28: assay.v1.Checkpoint
+	(*ListedBackup)(nil),     // 29: assay.v1.ListedBackup
+	(*Backup)(nil),           // 30: assay.v1.Backup
+	(*Claim)(nil),            // 31: assay.v1.Claim
+	(*Opening)(nil),          // 32: assay.v1.Opening
+	(*Seat)(nil),             // 33: assay.v1.Seat
+	(*Ballot)(nil),           // 34: assay.v1.Ballot
+	(*Goodbye)(nil),          // 35: assay.v1.Goodbye
+	(*Receipt)(nil),          // 36: assay.v1.Receipt
+	(*Ruling)(nil),           // 37: assay.v1.Ruling
+	(*Call)(nil),             // 38: assay.v1.Call
+	(*Join)(nil),             // 39: assay.v1.Join
+	(*Dealing)(nil),          // 40: assay.v1.Dealing
+	(*Escrow)(nil),           // 41: assay.v1.Escrow
+	(*Confirmation)(nil),     // 42: assay.v1.Confirmation
+	(*Heartbeat)(nil),        // 43: assay.v1.Heartbeat
+	(*Notes)(nil),            // 44: assay.v1.Notes
+	(*Closing)(nil),          // 45: assay.v1.Closing
+	(*Backlog)(nil),          // 46: assay.v1.Backlog
+	(*Finding)(nil),          // 47: assay.v1.Finding
+	(*Share)(nil),            // 48: assay.v1.Share
+	(*Transfer)(nil),         // 49: assay.v1.Transfer
+	(*Order)(nil),            // 50: assay.v1.Order
+	(*Upgrade)(nil),          // 51: assay.v1.Upgrade
+	(*Readiness)(nil),        // 52: assay.v1.Readiness
+	(*Grant)(nil),            // 53: assay.v1.Grant
+	(*Spending)(nil),         // 54: assay.v1.Spending
+	(*Usage)(nil),            // 55: assay.v1.Usage
+	(*RecoveryKey)(nil),      // 56: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 57: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 58: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 59: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 60: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 61: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 62: assay.v1.OwnerOrder
+	(*MachineChange)(nil),    // 63: assay.v1.MachineChange
+	(*Token)(nil),            // 64: assay.v1.Token
+	(*Enrolment)(nil),        // 65: assay.v1.Enrolment
+	(*Payee)(nil),            // 66: assay.v1.Payee
+	(*EncryptedAddress)(nil), // 67: assay.v1.EncryptedAddress
+	(*AddressKey)(nil),       // 68: assay.v1.AddressKey
+	(*SecretCopy)(nil),       // 69: assay.v1.SecretCopy
+	(*Held)(nil),             // 70: assay.v1.Held
+	(*Instruction)(nil),      // 71: assay.v1.Instruction
+	(*Command)(nil),          // 72: assay.v1.Command
+	(*Witness)(nil),          // 73: assay.v1.Witness
+	(*Batch)(nil),            // 74: assay.v1.Batch
+	(*Entry)(nil),            // 75: assay.v1.Entry
+	(*SealedClass)(nil),      // 76: assay.v1.SealedClass
+	(*Seal)(nil),             // 77: assay.v1.Seal
+	(*Fact)(nil),             // 78: assay.v1.Fact
+	(*Payout)(nil),           // 79: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 80: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 81: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 82: assay.v1.HostRecord
+	(*Counts)(nil),           // 83: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 84: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 85: assay.v1.Epoch
+	(*Refusal)(nil),          // 86: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	16,  // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -9736,117 +9805,118 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	14,  // 6: assay.v1.Sites.sites:type_name -> assay.v1.Site
 	16,  // 7: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
 	11,  // 8: assay.v1.Roster.successions:type_name -> assay.v1.Succession
-	20,  // 9: assay.v1.Account.absence:type_name -> assay.v1.Absence
-	56,  // 10: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	65,  // 11: assay.v1.Account.payee:type_name -> assay.v1.Payee
-	63,  // 12: assay.v1.Account.tokens:type_name -> assay.v1.Token
-	18,  // 13: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
-	18,  // 14: assay.v1.Class.params:type_name -> assay.v1.Params
-	25,  // 15: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
-	18,  // 16: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	17,  // 17: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	19,  // 18: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	22,  // 19: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	23,  // 20: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	25,  // 21: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	24,  // 22: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
-	17,  // 23: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	39,  // 24: assay.v1.Checkpoint.dealing:type_name -> assay.v1.Dealing
-	39,  // 25: assay.v1.Checkpoint.next_dealing:type_name -> assay.v1.Dealing
-	29,  // 26: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	52,  // 27: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	56,  // 28: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
-	26,  // 29: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
-	28,  // 30: assay.v1.Checkpoint.listed_backups:type_name -> assay.v1.ListedBackup
-	29,  // 31: assay.v1.Checkpoint.backup_words:type_name -> assay.v1.Backup
-	54,  // 32: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
-	52,  // 33: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
-	67,  // 34: assay.v1.Checkpoint.address_keys:type_name -> assay.v1.AddressKey
-	32,  // 35: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,   // 36: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,   // 37: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	40,  // 38: assay.v1.Dealing.escrows:type_name -> assay.v1.Escrow
-	30,  // 39: assay.v1.Notes.claims:type_name -> assay.v1.Claim
-	58,  // 40: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,   // 41: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	48,  // 42: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	21,  // 43: assay.v1.Order.leases:type_name -> assay.v1.Lease
-	18,  // 44: assay.v1.Order.params:type_name -> assay.v1.Params
-	17,  // 45: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	39,  // 46: assay.v1.Order.dealing:type_name -> assay.v1.Dealing
-	58,  // 47: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	50,  // 48: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	52,  // 49: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	57,  // 50: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	28,  // 51: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
-	67,  // 52: assay.v1.Order.address_key:type_name -> assay.v1.AddressKey
-	3,   // 53: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	53,  // 54: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	55,  // 55: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	55,  // 56: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	55,  // 57: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	59,  // 58: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	23,  // 59: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	60,  // 60: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	57,  // 61: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	63,  // 62: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	62,  // 63: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	66,  // 64: assay.v1.OwnerOrder.encrypted:type_name -> assay.v1.EncryptedAddress
-	69,  // 65: assay.v1.Payee.held:type_name -> assay.v1.Held
-	66,  // 66: assay.v1.Payee.encrypted:type_name -> assay.v1.EncryptedAddress
-	66,  // 67: assay.v1.Payee.next_encrypted:type_name -> assay.v1.EncryptedAddress
-	68,  // 68: assay.v1.AddressKey.copies:type_name -> assay.v1.SecretCopy
-	66,  // 69: assay.v1.Instruction.encrypted:type_name -> assay.v1.EncryptedAddress
-	30,  // 70: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	31,  // 71: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	33,  // 72: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	36,  // 73: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	47,  // 74: assay.v1.Command.share:type_name -> assay.v1.Share
-	49,  // 75: assay.v1.Command.order:type_name -> assay.v1.Order
-	34,  // 76: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	37,  // 77: assay.v1.Command.call:type_name -> assay.v1.Call
-	42,  // 78: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	61,  // 79: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	38,  // 80: assay.v1.Command.join:type_name -> assay.v1.Join
-	41,  // 81: assay.v1.Command.confirmation:type_name -> assay.v1.Confirmation
-	45,  // 82: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	44,  // 83: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	29,  // 84: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	70,  // 85: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	64,  // 86: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	51,  // 87: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	43,  // 88: assay.v1.Command.notes:type_name -> assay.v1.Notes
-	71,  // 89: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	72,  // 90: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	73,  // 91: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	75,  // 92: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,   // 93: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,   // 94: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,   // 95: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	36,  // 96: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	77,  // 97: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	77,  // 98: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	77,  // 99: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	46,  // 100: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,   // 101: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	32,  // 102: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	79,  // 103: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	78,  // 104: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	80,  // 105: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	18,  // 106: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,   // 107: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,   // 108: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	18,  // 109: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	76,  // 110: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	82,  // 111: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,   // 112: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	83,  // 113: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,   // 114: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	115, // [115:115] is the sub-list for method output_type
-	115, // [115:115] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	18,  // 9: assay.v1.Roster.in_force:type_name -> assay.v1.InForce
+	21,  // 10: assay.v1.Account.absence:type_name -> assay.v1.Absence
+	57,  // 11: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	66,  // 12: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	64,  // 13: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	19,  // 14: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
+	19,  // 15: assay.v1.Class.params:type_name -> assay.v1.Params
+	26,  // 16: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
+	19,  // 17: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	17,  // 18: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	20,  // 19: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	23,  // 20: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	24,  // 21: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	26,  // 22: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	25,  // 23: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
+	17,  // 24: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
+	40,  // 25: assay.v1.Checkpoint.dealing:type_name -> assay.v1.Dealing
+	40,  // 26: assay.v1.Checkpoint.next_dealing:type_name -> assay.v1.Dealing
+	30,  // 27: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	53,  // 28: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	57,  // 29: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	27,  // 30: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
+	29,  // 31: assay.v1.Checkpoint.listed_backups:type_name -> assay.v1.ListedBackup
+	30,  // 32: assay.v1.Checkpoint.backup_words:type_name -> assay.v1.Backup
+	55,  // 33: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
+	53,  // 34: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
+	68,  // 35: assay.v1.Checkpoint.address_keys:type_name -> assay.v1.AddressKey
+	33,  // 36: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,   // 37: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,   // 38: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	41,  // 39: assay.v1.Dealing.escrows:type_name -> assay.v1.Escrow
+	31,  // 40: assay.v1.Notes.claims:type_name -> assay.v1.Claim
+	59,  // 41: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,   // 42: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	49,  // 43: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	22,  // 44: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	19,  // 45: assay.v1.Order.params:type_name -> assay.v1.Params
+	17,  // 46: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	40,  // 47: assay.v1.Order.dealing:type_name -> assay.v1.Dealing
+	59,  // 48: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	51,  // 49: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	53,  // 50: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	58,  // 51: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	29,  // 52: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
+	68,  // 53: assay.v1.Order.address_key:type_name -> assay.v1.AddressKey
+	3,   // 54: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	54,  // 55: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	56,  // 56: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	56,  // 57: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	56,  // 58: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	60,  // 59: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	24,  // 60: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	61,  // 61: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	58,  // 62: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	64,  // 63: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	63,  // 64: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	67,  // 65: assay.v1.OwnerOrder.encrypted:type_name -> assay.v1.EncryptedAddress
+	70,  // 66: assay.v1.Payee.held:type_name -> assay.v1.Held
+	67,  // 67: assay.v1.Payee.encrypted:type_name -> assay.v1.EncryptedAddress
+	67,  // 68: assay.v1.Payee.next_encrypted:type_name -> assay.v1.EncryptedAddress
+	69,  // 69: assay.v1.AddressKey.copies:type_name -> assay.v1.SecretCopy
+	67,  // 70: assay.v1.Instruction.encrypted:type_name -> assay.v1.EncryptedAddress
+	31,  // 71: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	32,  // 72: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	34,  // 73: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	37,  // 74: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	48,  // 75: assay.v1.Command.share:type_name -> assay.v1.Share
+	50,  // 76: assay.v1.Command.order:type_name -> assay.v1.Order
+	35,  // 77: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	38,  // 78: assay.v1.Command.call:type_name -> assay.v1.Call
+	43,  // 79: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	62,  // 80: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	39,  // 81: assay.v1.Command.join:type_name -> assay.v1.Join
+	42,  // 82: assay.v1.Command.confirmation:type_name -> assay.v1.Confirmation
+	46,  // 83: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	45,  // 84: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	30,  // 85: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	71,  // 86: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	65,  // 87: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	52,  // 88: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	44,  // 89: assay.v1.Command.notes:type_name -> assay.v1.Notes
+	72,  // 90: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	73,  // 91: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	74,  // 92: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	76,  // 93: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,   // 94: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,   // 95: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,   // 96: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	37,  // 97: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	78,  // 98: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	78,  // 99: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	78,  // 100: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	47,  // 101: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,   // 102: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	33,  // 103: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	80,  // 104: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	79,  // 105: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	81,  // 106: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	19,  // 107: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,   // 108: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,   // 109: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	19,  // 110: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	77,  // 111: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	83,  // 112: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,   // 113: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	84,  // 114: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,   // 115: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -9854,11 +9924,11 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[39].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[51].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[40].OneofWrappers = []any{}
 	file_assay_v1_record_proto_msgTypes[52].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[60].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[61].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[53].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[61].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[62].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -9885,7 +9955,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   76,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
