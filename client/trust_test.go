@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/wiretest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -279,6 +280,20 @@ func TestAClientFollowsOnlyARosterThatIsCertifiedInForce(t *testing.T) {
 		c.cluster.learnRelays(thief.Relays(&pb.RelayList{Generation: 1_000_000}))
 		follows(certified(network, second, 0), second, "a thief's list of relays and a true change")
 		follows(certified(network, first, 2), second, "an old certificate")
+	})
+}
+
+func TestKnownIssueAFrozenKeysListOfRelaysIsFollowed(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		frozen := protocol.Signer{Network: protocol.NetworkID(network), Key: operatorKey}
+		for _, m := range mocks {
+			m.relays = frozen.Relays(&pb.RelayList{Generation: 1})
+		}
+		mocks[0].relays = frozen.Relays(&pb.RelayList{Generation: 2})
+		c, _ := newClient(t, network, mocks, Options{})
+		must[*pb.WatchResponse](t)(c.At(1).Watch(t.Context(), new(pb.WatchRequest)))
+		knownbug.Want(t, c.Relays().GetGeneration() < 2, "it follows a list that only one keeper of three has")
 	})
 }
 

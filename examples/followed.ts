@@ -1,9 +1,10 @@
-// The latest roster and list of relays that the operator has signed.
+// The latest roster and list of relays that the operator has signed. Keepers must have certified the roster.
 import { create } from "@bufbuild/protobuf";
 import { RosterSchema } from "../verifier/gen/assay/v1/record_pb.js";
 import type { Keeper, Network, Relay, RelayList, Roster, Succession } from "../verifier/gen/assay/v1/record_pb.js";
+import { blsSignedBy } from "../verifier/src/bls.js";
 import { H, list } from "../verifier/src/frame.js";
-import { networkId, orderedRosterHash } from "../verifier/src/hashes.js";
+import { inForceHash, networkId, orderedRosterHash } from "../verifier/src/hashes.js";
 import { signedByAny } from "../verifier/src/joint.js";
 import { checkSuccessions, keepsSuccessions, operatorKey } from "../verifier/src/keys.js";
 import { LATEST_VERSION } from "../verifier/src/limits.js";
@@ -19,9 +20,10 @@ export class Followed {
   lastRelays: readonly Relay[];
   /** The generations that a request names, so that the answer has any later roster or list. */
   readonly known: { knownGeneration: bigint; knownRelays: bigint };
-  /** The replacements of the operator's key, and how many of them the roster has. */
+  /** The replacements of the operator's key. */
   successions: readonly Succession[];
-  private rosterSuccessions: number;
+  /** Set while the roster is the network file's, which may have been written before it came into force. */
+  private mayBeWaiting: boolean;
   private direct = new AbortController();
 
   constructor(readonly network: Network) {
@@ -31,8 +33,8 @@ export class Followed {
     this.relays = relays?.relays ?? [];
     this.lastRelays = this.relays;
     this.known = { knownGeneration: generation || 1n, knownRelays: relays?.generation ?? 0n };
-    this.successions = relays && relays.successions.length > successions.length ? relays.successions : successions;
-    this.rosterSuccessions = successions.length;
+    this.successions = successions;
+    this.mayBeWaiting = generation > 1n;
   }
 
   /** Aborted when relays are next listed. The keepers' ports may be closed by then. */
@@ -49,10 +51,16 @@ export class Followed {
 
   /** What a later key of the operator's signs outranks all that an earlier one signed. */
   private learnRoster(roster: Roster): void {
-    const later = roster.successions.length > this.rosterSuccessions || roster.generation > this.known.knownGeneration;
-    if (!later || !this.isSigned(roster, orderedRosterHash(this.networkId, roster))) return;
-    this.successions = roster.successions;
-    this.rosterSuccessions = roster.successions.length;
+    const { generation, successions, inForce } = roster;
+    const known = this.known.knownGeneration;
+    if (!inForce || !keepsSuccessions(roster, this.successions)) return;
+    const later = successions.length > this.successions.length || generation > known;
+    if (!later && !(this.mayBeWaiting && known <= inForce.nextGeneration)) return;
+    const first = generation === 1n && successions.length === 0;
+    if (!first && !this.isSigned(roster, orderedRosterHash(this.networkId, roster))) return;
+    if (!blsSignedBy(this.network.groupKey, inForceHash(this.networkId, roster), inForce.signature)) return;
+    this.successions = successions;
+    this.mayBeWaiting = false;
     this.known.knownGeneration = roster.generation;
     // A keeper never moves, and the address that the network file gives it may be a proxy's.
     this.members = roster.keepers.map((keeper) => this.members.find(({ id }) => id === keeper.id) ?? keeper);
@@ -63,7 +71,6 @@ export class Followed {
     if (generation <= this.known.knownRelays || generation / LISTS_A_KEY !== BigInt(successions.length)) return;
     const rows = list(relays, ({ id, address, tokenHash, tlsKeyHash }) => [id, address, tokenHash, tlsKeyHash]);
     if (!this.isSigned(next, H("relays", this.networkId, generation, rows))) return;
-    this.successions = successions;
     this.known.knownRelays = generation;
     this.relays = relays;
     if (relays.length === 0) return;

@@ -15,6 +15,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Bulletins](bulletins.md) | Every keeper signs what each entry did, so answers and news prove themselves. |
 | [The operator states each server's site](stated-sites.md) | Sites travel with the list of relays, under a second signature. |
 | [Second committees are called at once](calls-at-once.md) | Claims whose votes have stopped are gathered into few calls. |
+| [Certified rosters](certified-rosters.md) | Clients follow only a roster that the group key shows to be in force. |
 | [A change's deals are on the record](logged-deals.md) | The order carries the deals, and escrows replace complaints. |
 | [Only an order lists a backup](listed-backups.md) | Two feeders' words release a payment, and a refounding checks receipts. |
 | [One command for payouts](payouts-run.md) | Only the bank's report counts, and numbered payouts show a folder that has lost some. |

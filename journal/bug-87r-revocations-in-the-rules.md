@@ -31,6 +31,8 @@ At first nobody could renew or vouch while a takeover waited. A model tester sho
 
 ## Left
 
+> **Later:** [Clients follow only a certified roster](certified-rosters.md).
+
 A frozen key can sign a roster that is never logged, and a client that is shown it follows it (`TestKnownIssueAFrozenKeysSuccessionVerifies`). A fix exists, and was not built.
 
 A second reader proposed that keepers sign each logged succession, as they sign a takeover. That is too little, since the same key can sign a later roster or list of relays with no succession. Clients would have to demand the keepers' signature on all three.

@@ -58,6 +58,6 @@ The goal of 0.1% is far off, and one earlier run without either notes or acknowl
 
 ## Not done
 
-While a change of keepers waits for its newcomer, clients follow the ordered roster, and the record runs on the old one. So no post is acknowledged while a keeper waits to leave, and hosts ask a second keeper. With one more keeper down, `ReadClocks` may find no majority, and a stream then yields nothing. That must be mended before hosts depend on streams (`TestKnownIssueNoBulletinsComeWhileAChangeWaitsAndAKeeperIsDown`). Taking the earlier roster's signatures too is no mend: a client cannot tell that it is still in force, and keepers that have left may have given their keys away.
+While a change of keepers waited for its newcomer, clients followed the ordered roster and the record ran on the old one, so no bulletin came with one more keeper down. [Certified rosters](certified-rosters.md) have mended that.
 
 `assay host` still polls for its news. It needs its own standing with each, which no bulletin has, and its polls are also how it finds a dead server before a post does.

@@ -37,6 +37,7 @@ var hashers = map[string]hasher{
 		hash, _ := BatchHash(id, b)
 		return hash
 	}),
+	"in-force":    signed(func(id []byte, r *pb.Roster) []byte { return InForceHash(id, r, r.GetInForce().GetNextGeneration()) }),
 	"succession":  signed(func(id []byte, s *pb.Succession) []byte { return SuccessionHash(id, 2, s.GetKey()) }),
 	"instruction": signed(InstructionHash), "enrolment": signed(EnrolmentHash),
 	"prepared":         signed(func(network []byte, r *pb.Roster) []byte { return PreparedHash(network, r, nil) }),

@@ -137,6 +137,11 @@ export function orderHash(network: Bytes, o: pb.Order): Bytes {
   );
 }
 
+export function inForceHash(network: Bytes, r: pb.Roster): Bytes {
+  const keys = list(r.successions, ({ key }) => [key]);
+  return H("in-force", network, rosterHash(r), keys, r.inForce?.nextGeneration ?? 0n);
+}
+
 export function orderedRosterHash(network: Bytes, r: pb.Roster): Bytes {
   return H("ordered-roster", network, rosterHash(r));
 }

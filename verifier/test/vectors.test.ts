@@ -39,6 +39,7 @@ test("every hash and the brief of rules 2 match their vectors", () => {
     ballot: of(pb.BallotSchema, hashes.ballotHash),
     goodbye: of(pb.GoodbyeSchema, hashes.goodbyeHash),
     "ordered-roster": of(pb.RosterSchema, hashes.orderedRosterHash),
+    "in-force": of(pb.RosterSchema, hashes.inForceHash),
     consent: of(pb.ConsentSchema, hashes.consentHash),
     approval: of(pb.ConsentSchema, hashes.approvalHash),
     "owner-order": of(pb.OwnerOrderSchema, hashes.ownerOrderHash),
