@@ -50,3 +50,5 @@ Lists of relays are outside the log, and have only the operator's signature. A f
 | `TestKnownIssueNoBulletinsComeWhileAChangeWaitsAndAKeeperIsDown` | now `TestBulletinsComeWhileAChangeWaitsAndAKeeperIsDown`, with its first set-up. It wants an acknowledgement too. |
 | `TestTheGenesisProvesAFounderThatIsLeaving` | That proof is gone. `TestOnlyACertificateForItsWaitProvesAKeeperThatTheFileHasDropped` has the same keepers down. |
 | `TestOneKeeperCannotNameItsOwnWitness` | A certificate is the proof, in place of the genesis. |
+| `TestARelayGoesBackToTheKeepersInForceWhenANewKeyCancelsAChange`, `TestAClientBehindARelayLearnsThatANewKeyHasCancelledAChange` | Both began by waiting for a roster that is not in force to be followed. `TestARelayStaysWithTheKeepersInForceWhileAChangeWaitsAndOnceItIsCancelled` starts relays and clients from a file with that roster. |
+| `TestARecoveryAsksNoKeeperThatTheThiefHasAddedForTheSettings` | The thief's keeper now joins, or the client would not know it. |

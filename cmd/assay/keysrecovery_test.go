@@ -89,7 +89,7 @@ func TestARecoveryKeyTakesTheNetworkBackFromAThiefWhoHasReplacedTheKey(t *testin
 	}
 }
 
-// A keeper's settings may carry successions that a thief has signed and never logged, and the client would follow those.
+// A thief's keeper may have joined before the key was frozen.
 func TestARecoveryAsksNoKeeperThatTheThiefHasAddedForTheSettings(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
@@ -100,6 +100,8 @@ func TestARecoveryAsksNoKeeperThatTheThiefHasAddedForTheSettings(t *testing.T) {
 	file := proto.CloneOf(c.Network)
 	file.Keepers = file.GetKeepers()[:1]
 	c.Change(0, 4)
+	c.Start(4)
+	c.Until("the thief's keeper has joined", func() bool { return len(c.Status(1).GetRoster().GetKeepers()) == 4 })
 	own, err := client.New(file, client.Options{Direct: true})
 	noError(t, err)
 	defer own.Close()

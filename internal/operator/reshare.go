@@ -55,8 +55,14 @@ func (o Operator) orderKeepers(ctx context.Context, now *pb.GetSettingsResponse,
 			return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "nothing was changed: too few keepers have shown their new shares: %v", err)
 		}
 	}
-	_, err = o.send(ctx, now, change)
-	return change.GetRoster(), err
+	if _, err := o.send(ctx, now, change); err != nil {
+		return nil, err
+	}
+	// This has the client follow a change that is in force. The order stands whether or not it does.
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	_, _ = o.settings(ctx)
+	return change.GetRoster(), nil
 }
 
 // proposedKeepers makes the calls of a resharing, for a proposal that is on the record.

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"testing"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
@@ -69,34 +70,27 @@ func TestRelaysAndHostsFollowANewOperatorsKeyFromTheFirstFile(t *testing.T) {
 	}
 }
 
-func TestARelayGoesBackToTheKeepersInForceWhenANewKeyCancelsAChange(t *testing.T) {
+func TestARelayStaysWithTheKeepersInForceWhileAChangeWaitsAndOnceItIsCancelled(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
 	n, ctx := newNetwork(t, keepertest.Options{Keepers: 3}, 1), t.Context()
 	firstFile := n.file()
-	reachesThird := func() bool {
-		_, err := n.connect(firstFile, n.address(1), false).Via(3).GetEpoch(ctx, new(pb.GetEpochRequest))
-		return err == nil
-	}
 	n.Change(3, 4)
-	n.Until("the relay follows the change", func() bool { return !reachesThird() })
-	get(n.AsOperator().HandOver(ctx, signing.AtHand(ledgertest.Key("next"))))
-	n.Until("it calls keeper 3 again", reachesThird)
-}
-
-func TestAClientBehindARelayLearnsThatANewKeyHasCancelledAChange(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	n, ctx := newNetwork(t, keepertest.Options{Keepers: 3}, 1), t.Context()
-	l := n.connect(n.file(), n.address(1), false)
-	follows := func(keeper uint64) func() bool {
+	later := n.addRelay()
+	// Each client's file lists the roster that waits, and so does the later relay's.
+	waitingFile := client.WithRoster(n.file(), get(n.Client.GetSettings(ctx, new(pb.GetSettingsRequest))).GetNextRoster())
+	reachesThird := func(file *pb.Network, relay uint64) func() bool {
 		return func() bool {
+			l := n.connect(file, n.address(relay), false)
 			_, _ = l.hasty().GetEpoch(ctx, new(pb.GetEpochRequest))
-			return protocol.FindKeeper(l.Keepers(), keeper) != nil
+			_, err := l.Via(3).GetEpoch(ctx, new(pb.GetEpochRequest))
+			return err == nil && protocol.FindKeeper(l.Keepers(), 4) == nil
 		}
 	}
-	n.Change(3, 4)
-	n.Until("it follows the change", follows(4))
-	get(n.AsOperator().HandOver(ctx, signing.AtHand(ledgertest.Key("next"))))
-	n.Until("it takes keeper 3's word again", follows(3))
+	for _, when := range []string{"while the change waits", "once it is cancelled"} {
+		n.Until("the first relay calls keeper 3 "+when, reachesThird(firstFile, 1))
+		n.Until("a client with the later file takes keeper 3's word "+when, reachesThird(waitingFile, 1))
+		n.Until("the later relay calls keeper 3 "+when, reachesThird(waitingFile, later))
+		get(n.AsOperator().HandOver(ctx, signing.AtHand(ledgertest.Key("next"))))
+	}
 }
