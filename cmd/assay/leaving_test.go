@@ -48,7 +48,7 @@ func TestALeavingKeeperCanBeVouchedForIfNoOtherHasAppliedTheChange(t *testing.T)
 	c.Leader()
 	c.Change(3, 4)
 	c.Until("keeper 1 has the order", func() bool { return len(c.Status(1).GetLeaving()) == 1 })
-	changed := client.WithRoster(c.Network, c.Answer(1).GetRoster())
+	changed := client.WithRoster(c.Network, c.Ordered(1))
 	noError(t, setup.WriteNetwork(c.Layout.Network(), changed, changed.GetKeepers()))
 	for id := uint64(1); id <= 3; id++ {
 		c.Stop(id)

@@ -83,7 +83,7 @@ func outgrow(t *testing.T, copyWhileAwaited bool) *outgrown {
 	c.Until("all know it", func() bool { return len(c.Status(2).GetMembers()) == 3 && len(c.Status(3).GetMembers()) == 3 })
 	c.Stop(1)
 	o.credited = key
-	grown := client.WithRoster(c.Network, c.Answer(2).GetRoster())
+	grown := client.WithRoster(c.Network, c.Ordered(2))
 	noError(t, setup.WriteNetwork(c.Layout.Network(), grown, grown.GetKeepers()))
 	return o
 }

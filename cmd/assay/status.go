@@ -149,7 +149,7 @@ func printStatus(w io.Writer, status *pb.NetworkStatus, sites *pb.Sites) error {
 		} else {
 			fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%v\t%s\t%s\n", report.GetKeeper(), report.GetAddress(),
 				client.KeeperState(s), s.GetApplied(), s.GetLive(), diskReach(s), shownVersion(s))
-			if roster := setup.IDs(s.GetRoster().GetKeepers()); s.GetLeader() == s.GetKeeper() && !slices.Equal(roster, s.GetMembers()) {
+			if roster := setup.IDs(cmp.Or(s.GetOrdered(), s.GetRoster()).GetKeepers()); s.GetLeader() == s.GetKeeper() && !slices.Equal(roster, s.GetMembers()) {
 				notes = append(notes, fmt.Sprintf("The keepers are changing: %v vote until all of %v have caught up.", s.GetMembers(), roster))
 			}
 			if s.GetWaiting() != "" {

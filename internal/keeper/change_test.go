@@ -106,7 +106,7 @@ func TestAChangeWhoseNewKeeperNeverStartsIsUndone(t *testing.T) {
 			}
 			c.Change(keepers+2, 0)
 			awaitMembers(c, idsUpTo(keepers), idsUpTo(keepers)...)
-			if s := c.Answer(1); s.GetRoster().GetGeneration() != 4 || len(s.GetLeaving()) > 0 {
+			if s := c.Answer(1); c.Ordered(1).GetGeneration() != 4 || len(s.GetLeaving()) > 0 {
 				t.Errorf("keeper 1 has %v", s)
 			}
 			c.Play()
@@ -204,7 +204,7 @@ func TestAVoterThatOnlyTheArchiveNamesIsFoundAfterARestart(t *testing.T) {
 	for range 2 { // so that the logs start after keeper 4 joined and left
 		c.Play()
 	}
-	publish(c.Answer(1).GetRoster())
+	publish(c.Ordered(1))
 	c.Stop(5)
 	restart(c, 1, 2, 4)
 	c.Leader()
@@ -220,7 +220,7 @@ func TestALoneKeeperRestartsAtEachStepOfGettingCompany(t *testing.T) {
 	still.Store(true)
 	c, publish := withStillMembers(t, 1, &still)
 	c.Change(0, 2)
-	publish(c.Answer(1).GetRoster())
+	publish(c.Ordered(1))
 	restart(c, 1)
 	c.Play()
 
@@ -250,7 +250,7 @@ func TestALoneKeepersDiskFromDuringItsChangeDoesNotRunAlone(t *testing.T) {
 	c.Start(2)
 	awaitMembers(c, []uint64{1, 2}, 1, 2)
 	c.Play()
-	published = c.Answer(1).GetRoster()
+	published = c.Ordered(1)
 	c.Stop(1)
 	c.Stop(2)
 	c.Start(1)
@@ -278,7 +278,7 @@ func TestALoneKeeperRestartsBeforeItsFileShowsThatAChangeIsUndone(t *testing.T) 
 		}
 	}})
 	c.Change(0, 2)
-	published = c.Answer(1).GetRoster()
+	published = c.Ordered(1)
 	c.Change(2, 0)
 	c.Until("it has tried to write the file twice", func() bool { return tries.Load() > 1 })
 	restart(c, 1)

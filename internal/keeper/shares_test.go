@@ -59,7 +59,7 @@ func TestAZeroedShareIsMadeAgain(t *testing.T) {
 	}
 	awaitMembers(c, []uint64{1, 2}, 1, 2)
 	for id := uint64(1); id <= 2; id++ {
-		get(c.Layout.Keys(id).Share(c.Answer(id).GetRoster()))
+		get(c.Layout.Keys(id).Share(c.Ordered(id)))
 	}
 	c.Play()
 }

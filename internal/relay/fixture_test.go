@@ -59,6 +59,12 @@ func (n *network) file() *pb.Network {
 	return file
 }
 
+// listOrdered has later files list the last roster that was ordered, as the operator's does.
+func (n *network) listOrdered() {
+	now := get(n.Client.GetSettings(n.t.Context(), new(pb.GetSettingsRequest)))
+	n.Network = client.WithRoster(n.Network, protocol.OrderedRoster(now.GetRoster(), now.GetNextRoster()))
+}
+
 func listen() net.Listener { return get(net.Listen("tcp", "127.0.0.1:0")) }
 
 // addRelay lists a relay, and returns its ID once it serves.

@@ -3,7 +3,6 @@ package relay_test
 import (
 	"testing"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
@@ -76,9 +75,9 @@ func TestARelayStaysWithTheKeepersInForceWhileAChangeWaitsAndOnceItIsCancelled(t
 	n, ctx := newNetwork(t, keepertest.Options{Keepers: 3}, 1), t.Context()
 	firstFile := n.file()
 	n.Change(3, 4)
+	n.listOrdered()
 	later := n.addRelay()
-	// Each client's file lists the roster that waits, and so does the later relay's.
-	waitingFile := client.WithRoster(n.file(), get(n.Client.GetSettings(ctx, new(pb.GetSettingsRequest))).GetNextRoster())
+	waitingFile := n.file()
 	reachesThird := func(file *pb.Network, relay uint64) func() bool {
 		return func() bool {
 			l := n.connect(file, n.address(relay), false)

@@ -20,6 +20,7 @@ func waitingForANewcomer(t *testing.T) (*network, *line) {
 	t.Parallel()
 	n := newNetwork(t, keepertest.Options{Keepers: 3, Hosts: 1}, 0)
 	n.Change(1, 4)
+	n.listOrdered()
 	address := n.address(n.addRelay())
 	return n, n.connect(n.file(), address, false)
 }
@@ -34,7 +35,7 @@ func TestANoteThroughARelayIsSealedWhileAReplacementWaitsAndAKeeperIsDown(t *tes
 	note := proto.CloneOf(post.GetClaim())
 	note.Score++
 	note = h.Signer.Claim(note)
-	for _, k := range n.Network.GetKeepers() {
+	for _, k := range n.Genesis.GetRoster().GetKeepers() {
 		if k.GetId() == 2 {
 			continue
 		}

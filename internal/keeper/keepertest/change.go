@@ -1,12 +1,14 @@
 package keepertest
 
 import (
+	"cmp"
 	"context"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/setup"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // AsOperator returns the network's operator.
@@ -52,4 +54,10 @@ func (c *Cluster) Change(leave, join uint64) {
 	if joined != join {
 		c.t.Fatalf("the new keeper has ID %d, not %d", joined, join)
 	}
+}
+
+// Ordered returns the last roster that one keeper knows to be ordered.
+func (c *Cluster) Ordered(id uint64) *pb.Roster {
+	status := c.Answer(id)
+	return cmp.Or(status.GetOrdered(), status.GetRoster())
 }

@@ -38,8 +38,15 @@ const (
 
 var errNotUpToDate = errors.New("this keeper is not up to date")
 
-// Followed returns the roster that clients should follow: the last that was certified, or else the one in force.
-func (g *Group) Followed() *pb.Roster { return cmp.Or(g.certified.Load(), g.Latest.State().Roster) }
+// Followed returns the roster that clients should follow: the last that was certified, or else the first.
+// Under earlier rules too few keepers may be able to certify, so it is then the one in force, which clients of version 6 take.
+func (g *Group) Followed() *pb.Roster {
+	certified, last := g.certified.Load(), g.Latest.State()
+	if certified == nil && protocol.RulesOf(last.Epoch) < protocol.Version7 {
+		return last.Roster
+	}
+	return cmp.Or(certified, g.FirstRoster)
+}
 
 // Ordered returns the last roster that was ordered, or nil if clients follow it already.
 func (g *Group) Ordered() *pb.Roster {
