@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"internal/support"},
 	{"beacon committee odds proof proto protocol puzzle scenarios vectors vote"},
 	{"internal/ledger internal/legacy", "internal/storage", "internal/wire", "internal/consensus/pki", "internal/record/results", "internal/operator/weights"},
-	{"internal/consensus internal/legacy/replica", "client"},
+	{"internal/consensus internal/legacy/handover internal/legacy/replica", "client"},
 	{"internal/setup", "internal/serve", "internal/owner"},
 	{"internal/keeper", "internal/relay", "internal/host"},
 	{"internal/operator", "internal/record"},

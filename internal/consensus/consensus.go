@@ -53,6 +53,8 @@ type Config struct {
 	Keys    Keys
 	// FoundedOnRaft is set if the network's genesis has rules 6 or earlier.
 	FoundedOnRaft bool
+	// RaftHasEnded, if set, reports whether the Machine's state has later rules than those. It is called from the same goroutine as Apply.
+	RaftHasEnded func() bool
 	// Log is not to be written by anyone else while it runs.
 	Log     *wal.Log
 	Machine Machine

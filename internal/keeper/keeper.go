@@ -263,7 +263,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		Send: func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
 		Keys: replicaKeys{k}, ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
 		Forkers: k.evidence.Named(evidence.TwoHistories), OnFork: k.reportFork,
-		FoundedOnRaft: setup.FoundedOnRaft(k.config.Genesis),
+		FoundedOnRaft: setup.FoundedOnRaft(k.config.Genesis), RaftHasEnded: k.core.HasLeftRaft,
 		CheckProposal: ledger.CheckProposal, LaterVoters: func() []uint64 { return k.members.LaterVoters() },
 	})
 	k.health = health.New(k.replica, k.core, k.latest, k.log)

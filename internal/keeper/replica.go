@@ -7,12 +7,12 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/members"
-	"kestrelgrid.example/assay/internal/legacy/replica"
+	"kestrelgrid.example/assay/internal/legacy/handover"
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// Replica is the replicated log as a keeper uses it. [replica.Runner] is the
+// Replica is the replicated log as a keeper uses it. [engine.Runner] is the
 // real one, and documents each method. bench/ puts another in its place.
 type Replica interface {
 	core.Log
@@ -38,7 +38,7 @@ func (c Config) newReplica(config consensus.Config) (Replica, error) {
 // NewReplica returns the real Replica, on the engine that its network runs.
 func NewReplica(config consensus.Config) (Replica, error) {
 	if config.FoundedOnRaft {
-		return replica.NewRunner(config)
+		return handover.NewRunner(config)
 	}
 	return engine.NewRunner(config)
 }

@@ -88,6 +88,7 @@ func (n *Node) takeBeat(from *link, b *Beat) {
 	if !slices.Equal(earlier.Runs, b.Runs) {
 		from.runs = n.hashIfListed(b.Runs)
 	}
+	n.succeedIfSealed()
 	if !n.isFilled() {
 		return
 	}

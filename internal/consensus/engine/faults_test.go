@@ -9,8 +9,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/consensus/voting"
-	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
-	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -238,30 +236,6 @@ func TestAKeepersJunkStopsAtItsRation(t *testing.T) {
 	c.commit(c.leader(), 10_000)
 	if logged := len(c.leader().machine.entries) - 1; logged == 0 || logged > rationBytes>>20 {
 		t.Errorf("%d MiB are logged", logged)
-	}
-}
-
-func TestARecordGoesOnFromACheckpoint(t *testing.T) {
-	c := newCluster(t, 4)
-	origin := Origin{Index: 500, Hash: voting.Digest{1}, Stamp: epochMs + 900, Roster: c.founded, State: []byte("earlier")}
-	for _, k := range c.keepers {
-		k.disk = memdisk.New()
-		if k.id < 4 {
-			log, err := wal.Open(k.disk, wal.Options{})
-			c.must(err)
-			c.must(errors.Join(Found(log, origin), log.Close()))
-		}
-	}
-	c.start(c.founded...)
-	c.run(500)
-	for _, k := range c.keepers[:3] {
-		c.must(k.Vouch())
-	}
-	c.settle()
-	c.commit(c.at(4), 500)
-	c.checkSame()
-	if m := c.at(4).machine; m.entries[0] != "earlier" || m.index <= origin.Index || m.stamps[0] < origin.Stamp {
-		t.Errorf("the keeper that was filled has %+v", m)
 	}
 }
 

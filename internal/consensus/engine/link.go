@@ -145,7 +145,7 @@ func (n *Node) isMember(id uint64) bool {
 func (n *Node) peers() []*link {
 	var named []uint64
 	if n.self.standing < Current {
-		named = n.cfg.Members
+		named = slices.Concat(n.cfg.Members, n.knownVoters())
 	}
 	if n.cfg.LaterVoters != nil {
 		named = slices.Concat(named, n.cfg.LaterVoters())

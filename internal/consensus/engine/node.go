@@ -46,6 +46,8 @@ type NodeConfig struct {
 	// Forkers are known to have signed two histories. OnFork, if set, is told of another, with the proof. It must not block.
 	Forkers []uint64
 	OnFork  func(keeper uint64, proof string)
+	// Bequest is set if Raft keeps the record so far, and the Log is Raft's or empty. It must not block.
+	Bequest func() consensus.Bequest
 	// Seed must differ at every start of every keeper.
 	Seed   [32]byte
 	Logger *slog.Logger
@@ -114,6 +116,8 @@ type Node struct {
 	applying  applying
 	snapshots snapshots
 	reads     reads
+
+	succession succession
 	// trustedStamp is set once the node has raised its ceiling to a certified stamp.
 	trustedStamp bool
 }
@@ -130,7 +134,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	}
 	n.self = n.link(cfg.ID)
 	n.self.run = n.rand.Uint64() | 1 // guard: run-is-new
-	if !cfg.Log.Empty() {
+	if !cfg.Log.Empty() && cfg.Bequest == nil {
 		if err := n.load(); err != nil {
 			return nil, err
 		}
@@ -179,7 +183,7 @@ func (n *Node) Output() (Output, error) {
 		n.queueCommitted()
 		n.finishReads()
 	}
-	if n.beatsDue {
+	if n.beatsDue && !n.isDormant() {
 		n.sendBeats()
 	}
 	if n.err == nil && n.isFilled() {
@@ -200,6 +204,10 @@ func (n *Node) Output() (Output, error) {
 
 // Tick tells the node that consensus.TickInterval has passed.
 func (n *Node) Tick() {
+	n.inherit()
+	if n.isDormant() {
+		return
+	}
 	n.ticks++
 	n.self.heardTick = n.ticks
 	n.pool.refilled += refillBytes
@@ -236,6 +244,8 @@ func (n *Node) Step(m Message) {
 	if from == n.self || n.err != nil {
 		return
 	}
+	n.succession.awake = true
+	n.inherit()
 	n.hear(from, m)
 	switch body := m.Body.(type) {
 	case *Beat:

@@ -33,6 +33,8 @@ const (
 type Runner struct {
 	cfg   consensus.Config
 	clock *uptime.Clock
+	// takeLog comes before each write.
+	takeLog func()
 
 	mu     sync.Mutex // guards the node and the rounds
 	node   *Node
@@ -63,15 +65,29 @@ type published struct {
 
 // NewRunner reads the log's state. Nothing happens until Run.
 func NewRunner(cfg consensus.Config) (*Runner, error) {
+	return NewSuccessor(cfg, Predecessor{Clock: uptime.Start(), Stop: func() {}})
+}
+
+// Predecessor is Raft, while that keeps the record.
+type Predecessor struct {
+	Clock *uptime.Clock
+	// Bequest is as in NodeConfig.
+	Bequest func() consensus.Bequest
+	// Stop returns once Raft no longer uses the log or the Machine. It is called many times.
+	Stop func()
+}
+
+// NewSuccessor is NewRunner for a log that Raft still uses.
+func NewSuccessor(cfg consensus.Config, raft Predecessor) (*Runner, error) {
 	if cfg.Clock == nil {
 		cfg.Clock = time.Now
 	}
 	r := &Runner{
-		cfg: cfg, clock: uptime.Start(), inputs: wake.NewQueue[func(*Node)](),
+		cfg: cfg, clock: raft.Clock, takeLog: raft.Stop, inputs: wake.NewQueue[func(*Node)](),
 		writes: wake.NewQueue[Write](), tasks: wake.NewQueue[Task](), transfers: wake.NewQueue[*Transfer](),
 	}
 	nodeConfig := NodeConfig{
-		ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, Logger: cfg.Logger,
+		ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, Logger: cfg.Logger, Bequest: raft.Bequest,
 		ProofsStalled: cfg.ProofsStalled, LaterVoters: cfg.LaterVoters, Forkers: cfg.Forkers, OnFork: cfg.OnFork,
 		Clock: func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() },
 	}
@@ -156,6 +172,7 @@ func (r *Runner) takeInputs(inputs []func(*Node)) error {
 }
 
 func (r *Runner) persist(writes []Write) error {
+	r.takeLog()
 	if err := Persist(r.cfg.Log, writes); err != nil {
 		return err
 	}

@@ -155,7 +155,7 @@ func (n *Node) tickSnapshots() {
 		s.passedOver = s.source
 	}
 	s.awaited = false
-	if n.fetching.commit != nil && n.isFetchingWell() {
+	if n.fetching.commit != nil && n.isFetchingWell() || n.succession.bequest.Busy {
 		return
 	}
 	sources := slices.DeleteFunc(slices.Clone(n.links), func(l *link) bool { return !n.isLive(l) || l.beat.Base <= n.committed })
@@ -187,7 +187,7 @@ func (n *Node) waitsForSnapshot(source *link) bool {
 }
 
 func (n *Node) sendSnapshot(to *link) {
-	if n.ticks < to.snapshotTick || len(n.cfg.Log.SnapshotData()) == 0 {
+	if n.ticks < to.snapshotTick || !Wrote(n.cfg.Log.SnapshotData()) {
 		return
 	}
 	to.snapshotTick = n.ticks + snapshotTicks/2
@@ -227,7 +227,7 @@ func (n *Node) takeSnapshot(from *link, m *Snapshot) {
 
 // isSoleSource reports whether no other keeper can have the record, as when a lone keeper is joined by others.
 func (n *Node) isSoleSource(source *link) bool {
-	if isLone := slices.Equal(n.roster(), []uint64{source.id}); isLone || n.self.standing > Empty {
+	if isLone := slices.Equal(n.knownVoters(), []uint64{source.id}); isLone || n.self.standing > Empty {
 		return isLone
 	}
 	mayHaveIt := func(l *link) bool { return l != source && (l.run == 0 || l.standing > Empty) }
@@ -278,7 +278,8 @@ func (n *Node) install(s *Snapshot) {
 		n.state = voting.Start(s.Generation)
 		n.enterGeneration()
 	}
-	n.persistGeneration(Write{install: s})
+	n.persistGeneration(Write{install: s, isApplied: s == n.succession.origin})
+	n.leadIfFirst()
 }
 
 // startAt makes a snapshot all that the node holds.

@@ -9,7 +9,6 @@ import (
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/voting"
 	"kestrelgrid.example/assay/internal/storage/wal"
-	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 // A log holds a snapshot, one stored entry for each index after it, and the meta blob.
@@ -51,39 +50,18 @@ type meta struct {
 	State     voting.State
 }
 
-// Origin is where generation 0 begins. All keepers of a record must have the same.
-type Origin struct {
-	// Index is that of the last entry before the record, and at least 1. Hash and Stamp are that entry's, or zero.
-	Index  uint64
-	Hash   voting.Digest
-	Stamp  int64
-	Roster []uint64
-	// State is the Machine's after that entry, or empty for a new record.
-	State []byte
-}
-
 // Bootstrap makes an empty log a founding member of a new record. It is for set-up only.
 // A keeper never calls it when it starts, so one that has lost its disk cannot found a second record.
 func Bootstrap(log *wal.Log, members []uint64) error {
-	return Found(log, Origin{Index: 1, Roster: members})
-}
-
-// Found is Bootstrap for a record that goes on from another's checkpoint.
-func Found(log *wal.Log, origin Origin) error {
-	roster := slices.Sorted(slices.Values(origin.Roster))
+	roster := slices.Sorted(slices.Values(members))
 	if err := checkRoster(roster); err != nil {
 		return err
-	}
-	if origin.Index == 0 {
-		return errors.New("a record cannot begin before entry 1")
 	}
 	if !log.Empty() {
 		return errors.New("the data folder already holds a record")
 	}
-	hash := canon.New("record-origin").Bytes(origin.Hash[:]).Uint(uint64(origin.Stamp)).SumAfter(origin.State)
-	g := voting.Generation{Root: voting.Point{Index: origin.Index, Hash: hash}, Roster: roster, Leader: roster[0]}
-	first := &Snapshot{At: g.Root, Stamp: origin.Stamp, Generation: g, State: origin.State}
-	return Persist(log, []Write{{meta: meta{Whole: true, Committed: origin.Index, State: voting.Start(g)}, install: first}})
+	first := snapshotAt(consensus.Origin{Index: 1, Roster: roster}, 0)
+	return Persist(log, []Write{{meta: meta{Whole: true, Committed: first.At.Index, State: voting.Start(first.Generation)}, install: first}})
 }
 
 // checkRoster takes a sorted list.
@@ -111,6 +89,8 @@ type Write struct {
 	// install replaces every entry. compact replaces those up to through.
 	install, compact *Snapshot
 	through          uint64
+	// isApplied is set if the Machine has the state of install already.
+	isApplied bool
 
 	end consensus.DiskEnd
 	// rejoins is set if the keeper is Current once the write is durable.
@@ -282,14 +262,16 @@ func (n *Node) Written(writes []Write) {
 				m.data = nil
 			}
 		}
-		if w.install != nil {
+		if w.isApplied {
+			n.queueTask(Task{index: w.install.At.Index})
+		} else if w.install != nil {
 			n.queueTask(Task{index: w.install.At.Index, state: w.install.State})
 		}
 		if w.rejoins {
 			n.becomeCurrent(w.meta.Committed)
 		}
 		// A disk that may be old catches up without a quorum. The operator who is to vouch for it must still see where it ended.
-		if n.self.standing != Restarted {
+		if n.self.standing != Restarted || w.isApplied {
 			n.disk = w.end
 		}
 		if w.meta.State.Generation.Number == n.state.Generation.Number {

@@ -24,6 +24,9 @@ func (c *Core) CheckRules(from *pb.Checkpoint) error {
 	return nil
 }
 
+// HasLeftRaft reports whether the rules in force are of those that run on signed votes.
+func (c *Core) HasLeftRaft() bool { return c.View().Rules() >= protocol.Version7 }
+
 // queueReadiness corrects the record if that is wrong about whether this keeper knows the next rules.
 func (c *Core) queueReadiness(now Moment) {
 	if c.sayingReadiness.Load() || now.Lagging {

@@ -83,7 +83,7 @@ func (w *world) strandCopy(proposer *process) {
 	w.net.cut = links[bool]{}
 	w.after(2*phase, func() {
 		after := proposer.node.Status()
-		if after.Term != before.Term && !w.orderedOut(before.Leader) || after.Waiting != "" && !w.orderedOut(proposer.id) {
+		if proposer.hasElectedSince(before.Term) && !w.orderedOut(before.Leader) || after.Waiting != "" && !w.orderedOut(proposer.id) {
 			w.fail("progress", "after a lost copy, %+v became %+v", before, after)
 		}
 		w.heal()

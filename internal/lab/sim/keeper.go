@@ -122,11 +122,11 @@ func (p *process) open() error {
 	slices.Sort(members)
 	config := replica.NodeConfig{
 		ID: p.id, Members: slices.Compact(members), Keys: replicatest.Keys(p.id), Log: p.log, ProofsStalled: p.proofs.Stalled, Logger: p.logger(),
-		LaterVoters: p.laterVoters, Attestations: p.attestations,
+		LaterVoters: p.laterVoters, Attestations: p.attestations, Ended: p.core.HasLeftRaft,
 		Clock: func() (int64, int64) { return w.trueMs() + w.fastMs + p.skewMs, (w.now - p.started).Milliseconds() },
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.rand.Uint64())
-	p.node, err = w.newNode(config)
+	p.node, err = p.newNode(config)
 	return err
 }
 

@@ -2,10 +2,10 @@ package sim
 
 import (
 	"context"
-	"iter"
 
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
+	"kestrelgrid.example/assay/internal/legacy/handover"
 	"kestrelgrid.example/assay/internal/legacy/replica"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/wal"
@@ -29,7 +29,6 @@ type node interface {
 	persist(*wal.Log) error
 	// decode returns what gives the node a message.
 	decode(from, to uint64, data []byte) (step func(), err error)
-	entries(log *wal.Log, from, to uint64) iter.Seq2[consensus.Entry, error]
 }
 
 // work is a node's output.
@@ -37,9 +36,9 @@ type work struct {
 	messages []message
 	// unwritten is set while writes wait for persist.
 	unwritten bool
-	// Each task is for the Machine, and transfer may be nil. They report to the node themselves.
+	// Tasks and transfers are for the Machine. They report to the node themselves.
 	tasks                  []func() error
-	transfer               func()
+	transfers              []func()
 	readsDone, readsFailed uint64
 }
 
@@ -49,21 +48,32 @@ type message struct {
 	urgent bool
 }
 
-func (w *world) newNode(c replica.NodeConfig) (node, error) {
-	if setup.FoundedOnRaft(w.genesis) {
-		n, err := replica.NewNode(c)
-		return &raftNode{Node: n}, err
-	}
-	n, err := engine.NewNode(engine.NodeConfig{
+func (p *process) newNode(c replica.NodeConfig) (node, error) {
+	config := engine.NodeConfig{
 		ID: c.ID, Members: c.Members, Keys: c.Keys, Log: c.Log, Clock: c.Clock, Seed: c.Seed, Logger: c.Logger,
 		ProofsStalled: c.ProofsStalled, LaterVoters: c.LaterVoters,
-	})
-	return &votingNode{Node: n}, err
+	}
+	both := &bothNodes{p: p}
+	if setup.FoundedOnRaft(p.w.genesis) && !handover.IsDone(c.Log) {
+		raft, err := replica.NewNode(c)
+		if err != nil {
+			return nil, err
+		}
+		both.raft, config.Bequest = &raftNode{Node: raft}, raft.Bequest
+	}
+	votes, err := engine.NewNode(config)
+	both.votes = &votingNode{Node: votes}
+	both.node = both.votes
+	if both.raft != nil {
+		both.node = both.raft
+	}
+	return both, err
 }
 
 type raftNode struct {
 	*replica.Node
-	writes []replica.Write
+	writes  []replica.Write
+	stopped bool
 }
 
 func (n *raftNode) work(p *process) (work, error) {
@@ -85,7 +95,11 @@ func (n *raftNode) work(p *process) (work, error) {
 	}
 	w.tasks = tasksOf(out.Batches, p, n.Applied)
 	if t := out.Transfer; t != nil {
-		w.transfer = func() { n.Transferred(t, t.Run(context.Background(), p)) }
+		w.transfers = append(w.transfers, func() {
+			if !n.stopped {
+				n.Transferred(t, t.Run(context.Background(), p))
+			}
+		})
 	}
 	return w, nil
 }
@@ -97,10 +111,6 @@ func (n *raftNode) persist(log *wal.Log) error {
 func (n *raftNode) decode(from, to uint64, data []byte) (func(), error) {
 	m, err := replica.DecodeMessage(from, to, data)
 	return func() { n.Step(m) }, err
-}
-
-func (*raftNode) entries(log *wal.Log, from, to uint64) iter.Seq2[consensus.Entry, error] {
-	return replica.Entries(log, from, to)
 }
 
 type votingNode struct {
@@ -116,7 +126,7 @@ func (n *votingNode) work(p *process) (work, error) {
 		w.messages = append(w.messages, message{m.To, m.Encode(), m.Urgent()})
 	}
 	if t := out.Transfer; t != nil {
-		w.transfer = func() { n.Transferred(t, t.Run(context.Background(), p)) }
+		w.transfers = append(w.transfers, func() { n.Transferred(t, t.Run(context.Background(), p)) })
 	}
 	return w, err
 }
@@ -128,10 +138,6 @@ func (n *votingNode) persist(log *wal.Log) error {
 func (n *votingNode) decode(from, to uint64, data []byte) (func(), error) {
 	m, err := engine.DecodeMessage(from, to, data)
 	return func() { n.Step(m) }, err
-}
-
-func (*votingNode) entries(log *wal.Log, from, to uint64) iter.Seq2[consensus.Entry, error] {
-	return engine.Entries(log, from, to)
 }
 
 func tasksOf[T interface{ Run(consensus.Machine) error }](all []T, machine consensus.Machine, applied func(T)) (tasks []func() error) {

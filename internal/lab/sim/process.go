@@ -10,12 +10,13 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/legacy/handover"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 )
 
-// process is one run of a keeper. It does with events what replica.Runner and
+// process is one run of a keeper. It does with events what engine.Runner and
 // the keeper's server do with goroutines.
 type process struct {
 	*keeper
@@ -44,6 +45,8 @@ type process struct {
 	handover handoverState
 	// handedOverTo is the generation of the roster for which the last handover began.
 	handedOverTo uint64
+	// lastRaftTerm is the term in which it applied the end of Raft's log, or 0.
+	lastRaftTerm uint64
 	applied      uint64 // the last entry or snapshot that the core was given
 }
 
@@ -98,8 +101,8 @@ func (p *process) dispatch() {
 		p.later(p.w.takes(time.Millisecond, p.hungUntil.apply), p.apply)
 	}
 	p.batches = append(p.batches, out.tasks...)
-	if out.transfer != nil {
-		p.later(p.w.span(), out.transfer)
+	for _, transfer := range out.transfers {
+		p.later(p.w.span(), transfer)
 	}
 	for ; len(p.reads) > 0 && p.reads[0].number <= max(out.readsDone, out.readsFailed); p.reads = p.reads[1:] {
 		if p.reads[0].number <= out.readsDone {
@@ -244,7 +247,13 @@ func (p *process) Apply(e consensus.Entry) error {
 	if view := p.core.View(); p.w.auditor.entries[e.Index].sound && view.OrderedRoster().GetGeneration() == 1 {
 		e.Read = view.ReadUnchecked(ledger.DecodeEntry(e.Index, e.Stamp, e.Data))
 	}
-	return p.core.Apply(e)
+	wasOnRaft := !p.core.HasLeftRaft()
+	err := p.core.Apply(e)
+	if wasOnRaft && p.core.HasLeftRaft() {
+		p.lastRaftTerm = p.node.Status().Term
+		p.w.reach(p, endApplied)
+	}
+	return err
 }
 
 func (p *process) Restore(index uint64, snapshot []byte) error {
@@ -284,10 +293,13 @@ func (p *process) Prepare(ctx context.Context, from uint64, snapshot []byte) err
 // Entries and Compact make a process the core's Log.
 
 func (p *process) Entries(from, to uint64) iter.Seq2[consensus.Entry, error] {
-	return p.node.entries(p.log, from, to)
+	return handover.Entries(p.log, from, to)
 }
 
 func (p *process) Compact(index uint64, snapshot []byte) error {
 	p.node.Compact(index, snapshot)
+	if p.lastRaftTerm != 0 && !handover.IsDone(p.log) {
+		p.w.reach(p, endStored)
+	}
 	return nil
 }

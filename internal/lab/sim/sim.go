@@ -121,6 +121,8 @@ type world struct {
 	fastMs, leadMs int64
 	// onElection, if set, strikes the next leader before it has sent anything.
 	onElection func(*keeper)
+	// onHandover, if set, is told of each step of each keeper's handover.
+	onHandover func(*process, handoverStep)
 }
 
 func (w *world) after(d time.Duration, run func()) {

@@ -207,9 +207,9 @@ func (k *member) apply() (applied bool) {
 		}
 		must(0, b.Run(k.journal))
 		if first, known := k.rosters[b.lastIndex()]; known {
-			*b.wanted = first
+			b.result.wanted = first
 		} else if k.rosters != nil {
-			k.rosters[b.lastIndex()] = *b.wanted
+			k.rosters[b.lastIndex()] = b.result.wanted
 		}
 		k.Applied(b)
 		k.busyMs, applied = 0, true

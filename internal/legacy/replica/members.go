@@ -84,7 +84,7 @@ func (n *Node) applyMembers(b Batch) {
 	if b.lastIndex() == 0 || b.lastIndex() < n.members[0].index {
 		return // the disk is empty, or a snapshot has overtaken the batch
 	}
-	n.roster = b.wanted.Voters
+	n.roster = b.result.wanted.Voters
 	change, ok := memberChangeOf(b.entry)
 	if !ok {
 		return
@@ -92,7 +92,7 @@ func (n *Node) applyMembers(b Batch) {
 	kind, id := change.GetType(), change.GetNodeId()
 	at, _ := n.chain.at(b.lastIndex())
 	// Earlier releases carried out every change.
-	if at.isChained() && !n.leadsTowards(*b.wanted, kind, id) { // guard: roster-names-members
+	if at.isChained() && !n.leadsTowards(b.result.wanted, kind, id) { // guard: roster-names-members
 		n.cfg.Logger.Warn("skipped a change of keepers that the roster does not call for", "change", kind, "of", id)
 		n.attestApplied()
 		return
@@ -155,7 +155,7 @@ func (n *Node) ChangeMembers(wanted Members) (reached bool, err error) {
 // steer changes one keeper at a time. Newcomers catch up as learners and
 // vote before anyone leaves, so no step lowers the number of good copies.
 func (n *Node) steer(wanted Members) {
-	if n.role != raft.StateLeader || n.self.standing < current || !n.lastChangeIsKnown() {
+	if n.role != raft.StateLeader || n.self.standing < current || n.hasEnded() || !n.lastChangeIsKnown() {
 		return
 	}
 	change := n.nextArrival(wanted)

@@ -181,6 +181,9 @@ func (m Message) encodeCopy() []byte {
 	return bytes.Join([][]byte{head, m.copy.data[prefixSize:]}, nil)
 }
 
+// IsMessage reports whether some data is meant for this engine.
+func IsMessage(data []byte) bool { return len(data) > 0 && data[0] == messageVersion }
+
 // DecodeMessage parses what one keeper sent another. It keeps no reference
 // to data. It also does the hashing, which so runs beside the Node.
 func DecodeMessage(from, to uint64, data []byte) (Message, error) {

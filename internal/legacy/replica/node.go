@@ -48,6 +48,8 @@ type NodeConfig struct {
 	// Forkers are known to have signed two histories. OnFork, if set, is told of another, with the proof. It must not block.
 	Forkers []uint64
 	OnFork  func(keeper uint64, proof string)
+	// Ended, if set, reports whether the Machine's state is the last that this log makes. It is called as the Machine is.
+	Ended func() bool
 	// Seed must differ at every start of every keeper.
 	Seed   [32]byte
 	Logger *slog.Logger
@@ -126,6 +128,7 @@ type Node struct {
 	pleas     []plea // oldest first
 	reads     reads
 	snapshots snapshots
+	ending    ending
 	time      *recordtime.Time
 	tripMs    int64 // roundTripMs at the last tick
 }
@@ -138,6 +141,9 @@ func NewNode(cfg NodeConfig) (n *Node, err error) {
 	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Ended == nil {
+		cfg.Ended = func() bool { return false }
 	}
 	n = &Node{cfg: cfg, rand: rand.New(rand.NewChaCha8(cfg.Seed)), attestations: decodeAttestations(cfg.Attestations)}
 	for _, id := range cfg.Members {
@@ -313,7 +319,7 @@ func (n *Node) Propose(data []byte) error {
 }
 
 func (n *Node) propose(proposals []*pb.Entry) {
-	if n.leader == raft.None {
+	if n.leader == raft.None || n.hasEnded() {
 		return
 	}
 	n.input(func() {
@@ -356,9 +362,12 @@ func (n *Node) Written(writes []Write) {
 func (n *Node) Applied(b Batch) {
 	n.input(func() {
 		n.applied, n.progress.appliedTick = b.lastIndex(), n.ticks
-		n.refilled += usefulRefill * int64(*b.useful)
+		n.refilled += usefulRefill * int64(b.result.useful)
 		n.unattestedBytes += len(b.entry.GetData())
-		n.applyMembers(b)
+		if !b.result.isVoid { // guard: void-counts-for-nothing
+			n.applyMembers(b)
+			n.noteEnd(b)
+		}
 		for _, m := range b.local {
 			n.step(m)
 		}
@@ -480,7 +489,7 @@ func (n *Node) queueApply(m *pb.Message) {
 }
 
 func (n *Node) queueBatch(b Batch) {
-	b.wanted, b.useful = new(Members), new(int)
+	b.ended, b.result = n.cfg.Ended, new(result)
 	n.out.Batches = append(n.out.Batches, b)
 }
 

@@ -49,7 +49,7 @@ func (n *Node) Vouch() error {
 	if n.self.standing == wiped {
 		return ErrEmptyDisk
 	}
-	n.self.standing = max(n.self.standing, vouched)
+	n.self.standing, n.ending.sure = max(n.self.standing, vouched), true
 	n.cfg.Logger.Warn("this disk is vouched for")
 	return nil
 }

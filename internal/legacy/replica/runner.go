@@ -26,9 +26,10 @@ const (
 	maxQueuedBytes = 128 << 20
 	// frozenMs without a tick mean that the node itself hangs, as it does on a read of a hung disk.
 	frozenMs = 5000
-
-	attestationsFile = "attestations"
 )
+
+// AttestationsFile is in the data folder.
+const AttestationsFile = "attestations"
 
 // Runner drives a Node in a real process. Disk writes, the Machine and
 // snapshot transfers each have a goroutine, so none delays a heartbeat.
@@ -63,6 +64,7 @@ type Runner struct {
 // view is the node's slowly changing state, published for any goroutine.
 type view struct {
 	status        Status
+	bequest       consensus.Bequest
 	madeMs        int64 // by the monotonic clock
 	offsetMs      int64 // record time less the monotonic clock
 	leaderChanged chan struct{}
@@ -78,12 +80,12 @@ func NewRunner(cfg Config) (*Runner, error) {
 		proposals: wake.NewQueue[*pb.Entry](), reads: wake.NewQueue[struct{}](),
 		writes: wake.NewQueue[Write](), batches: wake.NewQueue[Batch](), transfers: wake.NewQueue[*Transfer](), attested: make(wake.Nudge, 1),
 	}
-	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, ProofsStalled: cfg.ProofsStalled, Logger: cfg.Logger}
+	nodeConfig := NodeConfig{ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, ProofsStalled: cfg.ProofsStalled, Ended: cfg.RaftHasEnded, Logger: cfg.Logger}
 	nodeConfig.Forkers, nodeConfig.OnFork, nodeConfig.LaterVoters = cfg.Forkers, cfg.OnFork, cfg.LaterVoters
 	nodeConfig.Clock = func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() }
 	rand.Read(nodeConfig.Seed[:])
 	var unread, err error
-	if nodeConfig.Attestations, unread = disk.ReadFile(cfg.Data, attestationsFile); unread != nil {
+	if nodeConfig.Attestations, unread = disk.ReadFile(cfg.Data, AttestationsFile); unread != nil {
 		nodeConfig.Attestations = nil
 	}
 	if r.node, err = NewNode(nodeConfig); err != nil {
@@ -185,7 +187,7 @@ func (r *Runner) storeAttestations(ctx context.Context) error {
 		r.mu.Lock()
 		data := r.node.Attestations()
 		r.mu.Unlock()
-		if err := disk.WriteFile(r.cfg.Data, attestationsFile, data); err != nil {
+		if err := disk.WriteFile(r.cfg.Data, AttestationsFile, data); err != nil {
 			return fmt.Errorf("storing who votes: %w", err)
 		}
 	}
@@ -210,8 +212,8 @@ func (r *Runner) flush() error {
 	if err != nil {
 		return err
 	}
-	r.commit.Store(r.node.hard.GetCommit())
-	r.applied.Store(r.node.applied)
+	r.commit.Store(r.node.untilEnd(r.node.hard.GetCommit()))
+	r.applied.Store(r.node.untilEnd(r.node.applied))
 	if s := &r.view.Load().status; s.Leader != r.node.leader || s.Recovering != (r.node.self.standing < current) {
 		r.publish()
 	}
@@ -237,7 +239,7 @@ func (r *Runner) flush() error {
 func (r *Runner) publish() {
 	old := r.view.Load()
 	mono := r.monoMs()
-	next := &view{status: r.node.Status(), madeMs: mono, offsetMs: r.node.Now() - mono, leaderChanged: old.leaderChanged}
+	next := &view{status: r.node.Status(), bequest: r.node.Bequest(), madeMs: mono, offsetMs: r.node.Now() - mono, leaderChanged: old.leaderChanged}
 	if next.status.Leader != old.status.Leader || next.status.Leader != 0 && next.status.Term != old.status.Term {
 		next.leaderChanged = make(chan struct{})
 		defer close(old.leaderChanged)
@@ -326,9 +328,18 @@ func (r *Runner) Compact(index uint64, snapshot []byte) error {
 	if index > r.commit.Load() {
 		return errors.New("cannot compact entries that are not committed")
 	}
-	r.with(func(n *Node) { n.Compact(index, snapshot) })
+	r.with(func(n *Node) {
+		n.Compact(index, snapshot)
+		r.publish()
+	})
 	return nil
 }
+
+// Bequest may be a tick old.
+func (r *Runner) Bequest() consensus.Bequest { return r.view.Load().bequest }
+
+// Clock returns the monotonic clock by which the Bequest tells the time.
+func (r *Runner) Clock() *uptime.Clock { return r.clock }
 
 // Entries yields applied entries from one index to another, inclusive.
 func (r *Runner) Entries(from, to uint64) iter.Seq2[Entry, error] {
@@ -368,6 +379,7 @@ func (r *Runner) Vouch(ctx context.Context, snapshot []byte) error {
 	r.with(func(n *Node) {
 		n.VouchForSnapshot(snapshot)
 		err = n.Vouch()
+		r.publish()
 	})
 	return err
 }

@@ -189,6 +189,11 @@ func (n *Node) compactIfSigned() {
 		s.index, s.state = 0, nil // a later snapshot has overtaken it
 		return
 	}
+	if last := n.ending.last; last != nil && last.Index == index {
+		last.State = s.state
+		s.index, s.state = 0, nil
+		return
+	}
 	at, _ := n.chain.at(index)
 	snapshot := newSnapshot(index, at.term, n.membersAt(index), nil)
 	body := snapshotBody{stamp: at.stamp, hash: at.hash, state: s.state}

@@ -23,7 +23,7 @@ func (n *Node) Status() Status {
 		members = n.cfg.Members
 	}
 	s := Status{
-		ID: n.cfg.ID, Leader: n.leader, Term: n.hard.GetTerm(), Commit: n.hard.GetCommit(), Applied: n.applied,
+		ID: n.cfg.ID, Leader: n.leader, Term: n.hard.GetTerm(), Commit: n.untilEnd(n.hard.GetCommit()), Applied: n.untilEnd(n.applied),
 		Members:    slices.Sorted(slices.Values(members)),
 		Joining:    slices.Sorted(slices.Values(n.learners())),
 		Faulty:     n.convicted(),
@@ -41,6 +41,8 @@ func (n *Node) Status() Status {
 
 func (n *Node) waiting(s Status) string {
 	switch {
+	case n.waitingToEnd() != "":
+		return n.waitingToEnd()
 	case s.Lagging:
 		return n.lag()
 	case n.leader == n.cfg.ID && !n.time.Agreed():

@@ -141,19 +141,33 @@ type Batch struct {
 	entry    *pb.Entry
 	local    []*pb.Message
 	// read waits for the entry's Read. It is nil if the entry is not read ahead.
-	read func() any
-	// These are where Run leaves the Machine's members, and the entry's useful bytes.
-	wanted *Members
-	useful *int
+	read   func() any
+	ended  func() bool
+	result *result
+}
+
+// result is where Run leaves what the Machine said.
+type result struct {
+	wanted Members
+	useful int
+	// isLast is set for the entry that ends the log, and isVoid for all that follow it.
+	isLast, isVoid bool
 }
 
 // Run gives the batch to the machine. Batches must run in order, and may run
 // beside the Node.
 func (b Batch) Run(machine Machine) error {
+	if b.ended() { // guard: nothing-follows-the-end
+		b.result.isVoid = true
+		return nil
+	}
 	if index := b.snapshot.GetMetadata().GetIndex(); index > bootstrapIndex {
 		body, err := decodeSnapshot(b.snapshot.GetData())
 		if err == nil {
 			err = machine.Restore(index, body.state)
+		}
+		if err == nil && b.ended() {
+			err = errors.New("its rules run on signed votes, and this log is Raft's")
 		}
 		if err != nil {
 			return fmt.Errorf("restoring the snapshot at entry %d: %w", index, err)
@@ -166,9 +180,9 @@ func (b Batch) Run(machine Machine) error {
 		if err := machine.Apply(entry); err != nil {
 			return fmt.Errorf("applying entry %d: %w", entry.Index, err)
 		}
-		*b.useful = machine.Useful()
+		b.result.useful = machine.Useful()
 	}
-	*b.wanted = machine.Members()
+	b.result.wanted, b.result.isLast = machine.Members(), b.ended()
 	return nil
 }
 

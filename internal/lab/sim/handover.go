@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
+	"kestrelgrid.example/assay/internal/legacy/handover"
+	"kestrelgrid.example/assay/internal/legacy/replica"
+	"kestrelgrid.example/assay/internal/storage/wal"
+)
+
+// bothNodes is handover.Runner, as events: Raft until the new engine first writes, and then that alone.
+type bothNodes struct {
+	// node is the one that keeps the record.
+	node
+	// raft is nil from then on.
+	raft  *raftNode
+	votes *votingNode
+	p     *process
+}
+
+func (n *bothNodes) Tick() {
+	if n.raft != nil {
+		n.raft.Tick()
+	}
+	n.votes.Tick()
+}
+
+func (n *bothNodes) work(p *process) (work, error) {
+	next, err := n.votes.work(p)
+	if n.raft == nil || err != nil {
+		return next, err
+	}
+	now, err := n.raft.work(p)
+	now.messages = append(now.messages, next.messages...)
+	now.unwritten = now.unwritten || next.unwritten
+	now.transfers = append(now.transfers, next.transfers...)
+	return now, err
+}
+
+func (n *bothNodes) persist(log *wal.Log) error {
+	if n.raft != nil && len(n.votes.writes) > 0 {
+		n.stopRaft()
+		defer n.p.w.reach(n.p, logReplaced)
+	}
+	return n.node.persist(log)
+}
+
+// stopRaft drops all that Raft has under way.
+func (n *bothNodes) stopRaft() {
+	p, left := n.p, n.raft.Bequest()
+	switch {
+	case left.Origin != nil:
+		p.w.note("handover at the end of its own log", p.id, "sure", left.Sure)
+	case p.log.Empty():
+		p.w.note("handover of an empty disk", p.id)
+	default:
+		p.w.note("handover by snapshot", p.id, "sure", left.Sure)
+	}
+	p.w.checkHandover(p, n.raft, n.votes)
+	n.raft.stopped = true
+	n.node, n.raft, p.batches, p.reads = n.votes, nil, nil, nil
+}
+
+func (n *bothNodes) decode(from, to uint64, data []byte) (func(), error) {
+	if !replica.IsMessage(data) {
+		return n.votes.decode(from, to, data)
+	}
+	m, err := replica.DecodeMessage(from, to, data)
+	return func() {
+		if n.raft != nil {
+			n.raft.Step(m)
+		}
+	}, err
+}
+
+// checkHandover holds record time to a jump of no more than a reading's error.
+func (w *world) checkHandover(p *process, raft, votes node) {
+	if s := raft.Status(); s.Recovering || s.Lagging || s.Leader == 0 {
+		return
+	}
+	if jump := votes.Now() - raft.Now(); max(jump, -jump) > recordtime.StampToleranceMs {
+		w.fail("time", "keeper %d's record time jumps by %d ms at the handover", p.id, jump)
+	}
+}
+
+// firstTermOnVotes is view 1 of generation 1.
+const firstTermOnVotes = 1_000_001
+
+// hasElectedSince does not count the handover as an election.
+func (p *process) hasElectedSince(term uint64) bool {
+	if p.lastRaftTerm == term && handover.IsDone(p.log) {
+		term = firstTermOnVotes
+	}
+	return p.node.Status().Term != term
+}
+
+// handoverStep is how far one keeper has come.
+type handoverStep int
+
+const (
+	endApplied handoverStep = iota
+	endStored
+	logReplaced
+	handoverSteps
+)
+
+// reach lets a fault strike a keeper that has just taken a step, before it has told anybody.
+func (w *world) reach(p *process, step handoverStep) {
+	if w.onHandover != nil && !w.calm {
+		w.onHandover(p, step)
+	}
+}
