@@ -92,6 +92,8 @@ func (n *Node) lag() string {
 
 func (n *Node) waiting(s consensus.Status) string {
 	switch {
+	case n.succeeds():
+		return n.waitingToSucceed()
 	case s.Lagging:
 		return n.lag()
 	case s.Recovering && n.snapshots.failure != nil:

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus"
@@ -87,4 +89,22 @@ func (n *Node) knownVoters() []uint64 {
 		return n.succession.bequest.Voters
 	}
 	return n.roster()
+}
+
+// waitingToSucceed is empty unless a sound keeper is known to have left Raft.
+func (n *Node) waitingToSucceed() string {
+	const text = "other keepers have changed from Raft to signed votes, and this one "
+	s, left := &n.snapshots, 0
+	for _, l := range n.links {
+		if n.isLive(l) && l.beat.Base > 0 {
+			left++
+		}
+	}
+	switch {
+	case s.failure != nil && (left > 1 || !errors.Is(s.failure, errUnsealed)):
+		return fmt.Sprint(text, "cannot copy the history that it lacks: ", s.failure)
+	case s.transferring || left > 1:
+		return text + "is catching up with them"
+	}
+	return ""
 }

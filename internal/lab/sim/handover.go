@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/legacy/handover"
 	"kestrelgrid.example/assay/internal/legacy/replica"
@@ -22,6 +23,13 @@ func (n *bothNodes) Tick() {
 		n.raft.Tick()
 	}
 	n.votes.Tick()
+}
+
+func (n *bothNodes) Status() consensus.Status {
+	if n.raft == nil {
+		return n.votes.Status()
+	}
+	return handover.StatusOnRaft(n.raft.Status(), n.votes.Status())
 }
 
 func (n *bothNodes) work(p *process) (work, error) {

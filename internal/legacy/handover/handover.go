@@ -230,7 +230,20 @@ func (r *Runner) Entries(from, to uint64) iter.Seq2[consensus.Entry, error] {
 func (r *Runner) Now() int64 { return r.current().Now() }
 
 // Status is that of the engine which keeps the record.
-func (r *Runner) Status() consensus.Status { return r.current().Status() }
+func (r *Runner) Status() consensus.Status {
+	if r.isHandedOver() {
+		return r.votes.Status()
+	}
+	return StatusOnRaft(r.raft.Status(), r.votes.Status())
+}
+
+// StatusOnRaft is Raft's status. But if Raft waits for keepers that have left it, only its successor can say so.
+func StatusOnRaft(raft, successor consensus.Status) consensus.Status {
+	if raft.Waiting != "" {
+		raft.Waiting = cmp.Or(successor.Waiting, raft.Waiting)
+	}
+	return raft
+}
 
 // Vouch holds across the handover.
 func (r *Runner) Vouch(ctx context.Context, snapshot []byte) error {
