@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/core"
@@ -319,6 +320,9 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 		group.Go(func() error { return loop(ctx) })
 	}
 	err := explain(halt.Wait(parent, ctx, group))
+	if errors.Is(err, engine.ErrForked) {
+		err = k.evidence.StoreFork(err)
+	}
 	if err != nil {
 		k.log.Error("halted", "reason", err)
 	}

@@ -39,6 +39,8 @@ type closings struct {
 	caughtUpAt uint64
 	// allowed is the roster that ChangeMembers was last given.
 	allowed []uint64
+	// needsVouch is set once the keeper has refused to be left alone.
+	needsVouch bool
 	// dueSince is when a change of keepers was last not due.
 	dueSince moment
 }
@@ -169,15 +171,33 @@ func (n *Node) firstLeaderOf(roster []uint64) uint64 {
 	return 0
 }
 
+// wouldBeAloneUnsure reports whether a roster leaves this keeper alone while its disk may be old. It may then have been
+// alone already, and no other keeper could tell it what it has committed since. So it goes there only once it is vouched for.
+func (n *Node) wouldBeAloneUnsure(roster []uint64) bool {
+	alone := n.self.standing == Restarted && slices.Equal(roster, []uint64{n.cfg.ID}) && !slices.Equal(roster, n.roster()) // guard: unsure-stays-in-company
+	n.closings.needsVouch = n.closings.needsVouch || alone
+	return alone
+}
+
+// closesBlindly is wouldBeAloneUnsure for a link whose item is at hand.
+func (n *Node) closesBlindly(l Link) bool {
+	var next closing
+	return l.Kind == Closing && n.readClosing(l, &next) && n.wouldBeAloneUnsure(next.Roster)
+}
+
+func (n *Node) readClosing(l Link, into *closing) bool {
+	item, _ := n.findItem(l.Item)
+	return decode(item.Data, into) == nil
+}
+
 // mayClose reports whether an offer is no closing block, or one that may be stored now. Its items are at hand.
 func (n *Node) mayClose(o *offer) bool {
 	last := o.Links[len(o.Links)-1]
 	if last.Kind != Closing {
 		return true
 	}
-	item, _ := n.findItem(last.Item)
 	var next closing
-	if decode(item.Data, &next) != nil || next.Leader != o.Vote.Keeper && slices.Contains(next.Roster, o.Vote.Keeper) {
+	if !n.readClosing(last, &next) || next.Leader != o.Vote.Keeper && slices.Contains(next.Roster, o.Vote.Keeper) {
 		return false
 	}
 	return slices.Equal(next.Roster, n.roster()) || slices.Equal(next.Roster, n.wantedRoster()) // guard: closing-names-roster

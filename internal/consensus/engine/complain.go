@@ -106,7 +106,7 @@ func (n *Node) tickPatience() {
 	if n.ticks-p.unsettled.tick > remindTicks || !n.hearsQuorum() {
 		n.link(n.viewLeader()).hitchTick = n.ticks
 	}
-	if p.isToBlame && n.state.Begun && n.ticks-p.replacedTick <= steadyTicks {
+	if p.isToBlame && n.state.Begun && n.ticks-p.replacedTick <= steadyTicks { // guard: name-only-the-guilty
 		p.replaced.deposedUntil, p.isToBlame = n.ticks+deposedTicks, false
 	}
 	n.halveTimeouts()
@@ -133,7 +133,7 @@ func (n *Node) quorumTripTicks() int64 {
 	trips := make([]int64, 0, 8)
 	for _, id := range n.roster() {
 		if l := n.link(id); n.isLive(l) {
-			trips = append(trips, l.tripMs*second/1000)
+			trips = append(trips, l.tripTicks())
 		}
 	}
 	majority := n.state.Generation.Majority()

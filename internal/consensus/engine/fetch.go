@@ -104,9 +104,9 @@ func (n *Node) isAtHand(l Link) bool {
 	return found && item.Link(l.Stamp, l.EndsBlock) == l
 }
 
-// countAtHand counts the steps before the first whose item is missing.
+// countAtHand counts the steps before the first whose item is missing, or must wait for a vouch.
 func (n *Node) countAtHand(s stretch) int {
-	if i := slices.IndexFunc(s.steps, func(st step) bool { return !n.isAtHand(st.Link) }); i >= 0 {
+	if i := slices.IndexFunc(s.steps, func(st step) bool { return !n.isAtHand(st.Link) || n.closesBlindly(st.Link) }); i >= 0 {
 		return i
 	}
 	return len(s.steps)

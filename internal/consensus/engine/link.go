@@ -78,6 +78,8 @@ func (n *Node) heardWithin(l *link, ticks int64) bool {
 	return l.run != 0 && n.ticks-l.heardTick <= ticks
 }
 
+func (l *link) tripTicks() int64 { return l.tripMs * second / 1000 }
+
 func (n *Node) isLive(l *link) bool { return n.heardWithin(l, liveTicks) }
 
 // count counts the keepers of a list for which something holds.

@@ -174,7 +174,7 @@ func (n *Node) halt(reason error) {
 
 // Output does all that the inputs since the last call allow, and returns the work that results.
 // After an error the node has halted and must not be used.
-func (n *Node) Output() (Output, error) {
+func (n *Node) Output() (Output, error) { // guard: node-output
 	if n.err == nil && n.isFilled() {
 		n.castVotes()
 		n.catchUp()
@@ -197,7 +197,7 @@ func (n *Node) Output() (Output, error) {
 	if n.err != nil {
 		out = Output{Messages: out.Messages}
 	}
-	n.out = Output{}
+	n.out = Output{} // guard: hand-out
 	out.ReadsDone, out.ReadsFailed = n.reads.done, n.reads.failed
 	return out, nil
 }
@@ -236,7 +236,7 @@ func (n *Node) Tick() {
 }
 
 // Step takes a message from another keeper.
-func (n *Node) Step(m Message) {
+func (n *Node) Step(m Message) { // guard: node-step
 	from := n.link(m.From)
 	if beat, is := m.Body.(*Beat); is && n.err != nil {
 		from.beat = *beat

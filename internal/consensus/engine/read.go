@@ -120,12 +120,14 @@ func (n *Node) confirmedBy(q *inquiry) uint64 {
 }
 
 // confirmedRound returns the latest round that a majority confirms. Two majorities of an odd roster may share
-// only a liar. So while one more keeper is heard, the read waits a little for its answer too.
+// only a liar. So while one more keeper is near enough to answer in time, the read waits a little for it too.
 func (n *Node) confirmedRound() uint64 {
 	r, g := &n.reads, n.state.Generation
 	round := n.roundOf(g.Majority(), n.confirmedBy) // guard: read-needs-majority
-	heard := n.count(g.Roster, func(l *link) bool { return l.standing >= Vouched && n.heardWithin(l, recentTicks) })
-	if len(g.Roster)%2 == 0 || heard <= g.Majority() {
+	mayAnswer := func(l *link) bool {
+		return l.standing >= Vouched && n.heardWithin(l, recentTicks) && l.tripTicks() <= n.patience.tripTicks+lastWordTicks
+	}
+	if len(g.Roster)%2 == 0 || n.count(g.Roster, mayAnswer) <= g.Majority() {
 		return round
 	}
 	if r.bare <= r.confirmed {

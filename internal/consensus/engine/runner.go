@@ -107,7 +107,7 @@ func (r *Runner) monoMs() int64 { return r.clock.Elapsed().Milliseconds() }
 // Run keeps the log until ctx ends, and then returns nil. If the keeper must
 // halt, as after a failed fsync, a full disk, damage or a fork, it returns the reason.
 // With halt.ErrHung, the log may still be in use.
-func (r *Runner) Run(parent context.Context) error {
+func (r *Runner) Run(parent context.Context) error { // guard: runner-run
 	group, ctx := errgroup.WithContext(parent)
 	ahead := make(chan Task, tasksAhead)
 	group.Go(func() error { return r.watchTicks(ctx) })
@@ -258,7 +258,7 @@ func (r *Runner) publish() {
 }
 
 // Deliver takes a message that another keeper's Send produced. It may keep data, which must not be modified afterwards.
-func (r *Runner) Deliver(from uint64, data []byte) {
+func (r *Runner) Deliver(from uint64, data []byte) { // guard: runner-deliver
 	m, err := DecodeMessage(from, r.cfg.ID, data)
 	for _, item := range m.Items() {
 		if err == nil && item.Kind == Batch && r.cfg.CheckProposal != nil {
@@ -322,7 +322,7 @@ func (r *Runner) Entries(from, to uint64) iter.Seq2[consensus.Entry, error] {
 }
 
 // Now is the best estimate of record time, in Unix milliseconds.
-func (r *Runner) Now() int64 { return r.published.Load().offsetMs + r.monoMs() }
+func (r *Runner) Now() int64 { return r.published.Load().offsetMs + r.monoMs() } // guard: runner-now
 
 // Status is cheap. Its lists may be a tick old, and must not be modified.
 func (r *Runner) Status() consensus.Status {

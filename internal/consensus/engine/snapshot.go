@@ -213,6 +213,9 @@ func (n *Node) takeSnapshot(from *link, m *Snapshot) {
 		s.failure = errUnsealed
 		return
 	}
+	if n.wouldBeAloneUnsure(m.Generation.Roster) {
+		return
+	}
 	if n.ticks-s.askedTick > pauseTicks {
 		s.passedOver = from.id // another may be quicker, if a second snapshot is needed
 	}

@@ -96,6 +96,8 @@ func (n *Node) waiting(s consensus.Status) string {
 		return n.waitingToSucceed()
 	case s.Lagging:
 		return n.lag()
+	case n.closings.needsVouch && n.self.standing == Restarted:
+		return "this keeper is to keep the record alone, and its disk is from before that; unless it is an old copy, vouch for it"
 	case s.Recovering && n.snapshots.failure != nil:
 		return fmt.Sprintf("this keeper cannot copy the history that it lacks: %v", n.snapshots.failure)
 	case !n.isFilled():

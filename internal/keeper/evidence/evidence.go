@@ -4,6 +4,7 @@ package evidence
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -18,7 +19,7 @@ import (
 // Fault is what a keeper has signed. It is part of a file's name.
 type Fault string
 
-// The file of TwoHistories has the term and both signed heads as text. That of UnsoundBatch has the log's Entry in binary form.
+// The file of TwoHistories has both signed votes as text. That of UnsoundBatch has the log's Entry in binary form.
 const (
 	TwoHistories Fault = "two-histories"
 	UnsoundBatch Fault = "unsound-batch"
@@ -29,7 +30,11 @@ const (
 const (
 	nameFormat = "evidence-keeper-%d-%s"
 	retryEvery = 10 * time.Second
+	// forkFile has the reason for which the keeper halted, if it met two histories.
+	forkFile = "halted-on-two-histories"
 )
+
+const forkRemedy = "if the other keepers run, move the data folder aside and they will refill this one; if all have halted, found a new network from the backup"
 
 type charge struct {
 	keeper uint64
@@ -49,9 +54,13 @@ type Book struct {
 	charges map[charge][]byte
 }
 
-// Open reads who is named in a data folder.
+// Open reads who is named in a data folder. It refuses one whose keeper has met two histories, since its own may be the false one.
 func Open(dir disk.FS, log *slog.Logger) (*Book, error) {
 	names, err := dir.List()
+	if slices.Contains(names, forkFile) {
+		reason, err := disk.ReadFile(dir, forkFile)
+		return nil, errors.Join(fmt.Errorf("this keeper has halted before: %s; %s", reason, forkRemedy), err)
+	}
 	b := &Book{dir: dir, log: log, added: make(wake.Nudge, 1), charges: map[charge][]byte{}}
 	for _, name := range names {
 		var c charge
@@ -71,6 +80,11 @@ func (b *Book) Add(keeper uint64, fault Fault, proof func() []byte) {
 		b.charges[charge{keeper, fault}] = proof()
 		b.added.Send()
 	}
+}
+
+// StoreFork keeps the keeper from starting again on this data folder. It returns the reason with its remedy.
+func (b *Book) StoreFork(reason error) error {
+	return errors.Join(fmt.Errorf("%w; %s", reason, forkRemedy), disk.WriteFile(b.dir, forkFile, []byte(reason.Error())))
 }
 
 // Named returns the keepers with evidence of a fault against them, in order.

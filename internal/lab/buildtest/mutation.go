@@ -7,13 +7,17 @@ import (
 	"go/format"
 	"go/parser"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-// Mutation is one change to the line that a guard marks.
-type Mutation struct{ guard, pattern, code string }
+// Mutation is one change to the line that a guard marks, or a new file.
+type Mutation struct{ guard, pattern, code, newFile string }
+
+// Add lays a file over the package that has a guard, for code that is too long for a Rewrite.
+func Add(guard, name, code string) Mutation { return Mutation{guard: guard, code: code, newFile: name} }
 
 // Rewrite replaces the first, and so the largest, expression or statement on the line that has
 // the pattern's shape. In a pattern, $name stands for any expression. The new code may use:
@@ -23,7 +27,9 @@ type Mutation struct{ guard, pattern, code string }
 //	$1, $2    the parameters of the function around the line, and $recv its receiver
 //	${guard}  the first expression on another guard's line, such as the name that it declares
 //	inject.X  anything from the package inject
-func Rewrite(guard, pattern, code string) Mutation { return Mutation{guard, pattern, code} }
+func Rewrite(guard, pattern, code string) Mutation {
+	return Mutation{guard: guard, pattern: pattern, code: code}
+}
 
 // Drop skips the statement that starts on the line.
 func Drop(guard string) Mutation { return Rewrite(guard, "", "if false { $0 }") }
@@ -58,11 +64,15 @@ func mutate(root string, mutations []Mutation) (map[string][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	edits := map[*source][]edit{}
+	edits, files := map[*source][]edit{}, map[string][]byte{}
 	for _, m := range mutations {
 		at, found := guards[m.guard]
 		if !found {
 			return nil, fmt.Errorf(`no line ends in "guard: %s"; put that comment back on the code that does its job`, m.guard)
+		}
+		if m.newFile != "" {
+			files[filepath.Join(filepath.Dir(at.path), m.newFile)] = []byte(m.code)
+			continue
 		}
 		e, err := m.edit(at, guards)
 		if err != nil {
@@ -70,7 +80,6 @@ func mutate(root string, mutations []Mutation) (map[string][]byte, error) {
 		}
 		edits[at.source] = append(edits[at.source], e)
 	}
-	files := map[string][]byte{}
 	for s, list := range edits {
 		if files[s.path], err = s.apply(list); err != nil {
 			return nil, fmt.Errorf("%s, once mutated: %w", s.path, err)

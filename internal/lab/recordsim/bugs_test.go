@@ -94,6 +94,7 @@ var bugs = []bug{
 	always("empty-until-whole"),
 	swap("empty-signs-nothing", "$a > $b", "true"),
 	never("lone-disk-may-be-old"),
+	swap("unsure-stays-in-company", "$a == Restarted", "false"),
 	swap("rejoin-is-own", "$a.Item == $b", "true"),
 	instead("remember-votes", "$a = $b", "$a = voting.Start($b.Generation)"),
 	{"sync-votes", "$a.Sync()", `func() error { if inject.Has("sync-votes") { return nil }; return $0 }()`},
@@ -147,6 +148,7 @@ var bugs = []bug{
 	// Evidence.
 	never("old-disk-is-no-liar"),
 	never("two-votes-convict"),
+	swap("name-only-the-guilty", "$a.isToBlame", "$a.replaced != nil"),
 	never("path-meets-chain"),
 	swap("halt-on-other-commit", "$a.Commits()", "false"),
 	swap("halt-on-two-words", "$a.Witnesses()", "1"),
@@ -177,6 +179,7 @@ var scripts = map[string]string{
 	"leaders-ration":             "TestOneKeeperFillsNoDisk/as_a_leader",
 	"list-is-steady":             "TestAKeeperThatClaimsRunAfterRunStopsNoColdStart",
 	"lone-disk-may-be-old":       "TestADiskFromBeforeGrowthDoesNotRunAlone",
+	"name-only-the-guilty":       "TestLateOffersOfALeaderThatHasGoneAccuseNobody",
 	"offer-is-leaders":           "TestAFollowerCausesNoElectionAndHoldsNothingUp",
 	"offer-names-links":          "TestAnOfferThatNamesAnotherBlockIsNotStored",
 	"pass-on-lock":               "TestALeaderTriesAnotherBaseIfItCannotFetchOne",
@@ -191,6 +194,7 @@ var scripts = map[string]string{
 	"stamp-by-agreed-time":       "TestTwoClocksThatNeverAgreedStampNothing",
 	"timeouts-double":            "TestLeadersStayOnceEveryCommitHasLongBeenSlow",
 	"try-other-bases":            "TestALeaderTriesAnotherBaseIfItCannotFetchOne",
+	"unsure-stays-in-company":    "TestAnOldDiskServesNothingBesideARemovedKeeper",
 	"voter-in-roster":            "TestAnOutsidersVoteIsRefused",
 	"wanted-is-recent":           "TestALeaderCannotBringBackAnEarlierRoster",
 }
@@ -206,3 +210,6 @@ var harmless = map[string]string{
 	"one-opening":             "it only spares the checking of a second base, which one-base-a-view refuses",
 	"sure-in-next-generation": "a rejoin is committed only in a closing block, so the generation is always a later one",
 }
+
+// hooks mark no rule. The faulty build of package planted begins its lies there.
+var hooks = []string{"node-output", "hand-out", "node-step", "runner-run", "runner-deliver", "runner-now"}

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus/engine"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -233,13 +232,13 @@ func TestReadsGoOnBesideFollowersThatAreDown(t *testing.T) {
 	c.want(one <= 10 && first <= 1100 && next <= 10, "in virtual time, a read took %d ms with one down, and then %d and %d ms with two", one, first, next)
 }
 
-func TestKnownIssueAFarFollowerOfThreeSlowsTheOthersReads(t *testing.T) {
+func TestAFarFollowerOfThreeSlowsNoOthersReads(t *testing.T) {
 	const far, oneWayMs = 3, 450
 	c := running(t, 3)
 	c.delay(oneWayMs, func(m engine.Message) bool { return m.From == far || m.To == far })
 	c.run(5 * second)
 	tookMs := c.readMs(2)
-	knownbug.Want(t, tookMs < oneWayMs, "a read at the near follower took %d ms of virtual time", tookMs)
+	c.want(tookMs < oneWayMs, "a read at the near follower took %d ms of virtual time", tookMs)
 }
 
 func TestKeepersThatCannotCommitSaySoAndKeepTheirProposals(t *testing.T) {

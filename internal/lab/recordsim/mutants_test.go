@@ -67,7 +67,7 @@ func TestEveryRuleHasAPlantedBug(t *testing.T) {
 			}
 			for _, match := range guard.FindAllSubmatch(text, -1) {
 				name := string(match[1])
-				if harmless[name] == "" && !slices.ContainsFunc(bugs, func(b bug) bool { return b.guard == name }) {
+				if harmless[name] == "" && !slices.Contains(hooks, name) && !slices.ContainsFunc(bugs, func(b bug) bool { return b.guard == name }) {
 					t.Errorf("no bug breaks the guard %s in %s", name, path)
 				}
 			}

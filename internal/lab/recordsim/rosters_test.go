@@ -6,7 +6,8 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus"
-	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/consensus/engine"
+	"kestrelgrid.example/assay/internal/consensus/voting"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -183,17 +184,56 @@ func TestAPairThatRestartsDuringAChangeNeedsNoVouch(t *testing.T) {
 	}
 }
 
-// The removed keeper leads the old disk into the generation in which that is alone.
-func TestKnownIssueAnOldDiskServesBesideARemovedKeeper(t *testing.T) {
-	c := running(t, 2)
-	c.backUp(1)
-	c.changeTo(1)
-	c.partition([]uint64{2})
+// The removed keeper could lead the old disk into the generation in which that is alone: by the commit, or by its lock if it has missed that.
+func TestAnOldDiskServesNothingBesideARemovedKeeper(t *testing.T) {
+	for _, count := range []int{2, 3} {
+		for _, missesCommit := range []bool{false, true} {
+			for _, restarts := range []bool{false, true} {
+				c := running(t, count)
+				removed := c.ids[1:]
+				c.backUp(1)
+				c.lose(func(m engine.Message) bool { return missesCommit && m.To != 1 && hidesClosingsCommit(c, m) })
+				c.changeTo(1)
+				c.partition(removed)
+				c.propose(1, "x")
+				c.run(second)
+				c.want(c.has(1, "x"), "the lone keeper has committed nothing")
+				c.rollBack(1)
+				if restarts {
+					c.start(removed...)
+				}
+				c.partition()
+				c.lose(nil)
+				c.expectStuck(1)
+				c.start(1)
+				c.expectStuck(1)
+				c.expectWaiting(1, "vouch")
+			}
+		}
+	}
+}
+
+// hidesClosingsCommit takes the second round out of a message, once its receiver has stored a closing.
+func hidesClosingsCommit(c *cluster, m engine.Message) bool {
+	tip := c.witness.blocks[c.at(m.To).State().Tip]
+	isClosing := tip != nil && tip.last().Kind == engine.Closing && c.lastOrder() == c.history.latest().order && len(c.changes.orders) > 0
+	return isClosing && withoutVotes(m, voting.Locked)
+}
+
+func TestAKeeperThatMissedBeingLeftAloneGoesOnOnceVouchedFor(t *testing.T) {
+	c := running(t, 3)
+	c.elect(2)
 	c.propose(1, "x")
-	c.run(second)
-	c.want(c.has(1, "x"), "the lone keeper has committed nothing")
-	c.rollBack(1)
-	c.partition()
-	c.run(10 * second)
-	knownbug.Want(t, c.status(1).Recovering || c.has(1, "x"), "the old disk has rejoined without what it had confirmed")
+	c.lose(to(1).and(func(m engine.Message) bool { return len(c.at(2).State().Generation.Roster) == 1 || isClosingOffer(m) }))
+	c.changeTo(1)
+	c.start(1)
+	c.lose(nil)
+	c.expectStuck(1)
+	c.vouch(1)
+	c.expectSurvival()
+}
+
+func isClosingOffer(m engine.Message) bool {
+	offer, is := m.Body.(*engine.Offer)
+	return is && len(offer.Closing) > 0
 }

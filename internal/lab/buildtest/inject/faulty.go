@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,7 +18,7 @@ import (
 const (
 	// FaultVariable names the fault.
 	FaultVariable = "PLANTED_FAULT"
-	// LeadsVariable is "true" if the faulty keeper is to lead until it is deposed. Otherwise it never leads.
+	// LeadsVariable is "true" if the faulty keeper is to lead until it is replaced.
 	LeadsVariable = "PLANTED_LEADS"
 	// VictimVariable is the key in hex of the host that it picks on.
 	VictimVariable = "PLANTED_VICTIM"
@@ -37,14 +36,8 @@ var (
 // Is reports whether this process is the faulty keeper, and has the fault.
 func Is(fault string) bool { return isFaulty() && os.Getenv(FaultVariable) == fault }
 
-// HoldsBack reports whether this keeper keeps out of an election, so that the faulty one has its part.
-func HoldsBack(hasDeposed bool, term uint64) bool {
-	const triesOfTheFaultyKeeper = 6
-	if os.Getenv(LeadsVariable) != "true" {
-		return isFaulty()
-	}
-	return !isFaulty() && !hasDeposed && term < triesOfTheFaultyKeeper
-}
+// Leads reports whether the faulty keeper is to lead.
+func Leads() bool { return os.Getenv(LeadsVariable) == "true" }
 
 // Inverted returns a ruling that calls a false claim right, or a true one wrong. It returns any other command as it is.
 func Inverted(command *pb.Command) *pb.Command {
@@ -94,10 +87,8 @@ func InventedEarnings() *pb.ListAccountsResponse {
 	return &pb.ListAccountsResponse{Accounts: []*pb.Account{{Key: victim(), Balance: amount, Earnings: amount}}}
 }
 
-// WithoutVictim leaves out the proposals that hold the victim's key.
-func WithoutVictim[E interface{ GetData() []byte }](proposals []E) []E {
-	return slices.DeleteFunc(slices.Clone(proposals), func(e E) bool { return bytes.Contains(e.GetData(), victim()) })
-}
+// HasVictim reports whether a batch holds the victim's key.
+func HasVictim(batch []byte) bool { return bytes.Contains(batch, victim()) }
 
 // Flipped returns a copy of some bytes with a bit of the last one flipped.
 func Flipped(data []byte) []byte {

@@ -31,7 +31,7 @@ import (
 
 const underLoad = `
 seed = 1
-keepers = 5
+keepers = 6
 swarms = 2
 own_connections = true
 puzzle = { cost = 1 }
@@ -72,26 +72,29 @@ type faultyRun struct {
 }
 
 const (
-	skipped = "skipped an unsound entry"
-	deposed = "the leader is deposed"
-	left    = "which this host now leaves"
+	skipped     = "skipped an unsound entry"
+	omits       = "it leaves a proposal out"
+	left        = "which this host now leaves"
+	twoFaced    = "has signed two histories"
+	stampsAhead = "its stamps are ahead"
 )
 
+// Only the order of batches and their stamps are the leader's, so the other faults are played in a follower.
 var faultyRuns = []faultyRun{
 	{fault: "forger", scenario: oneEpoch, shows: skipped, leavesEvidence: true},
-	{fault: "forger", scenario: oneEpoch, leads: true, shows: skipped, leavesEvidence: true},
 	{fault: "censor", scenario: oneEpoch, shows: "held a post"},
-	{fault: "censor", scenario: oneEpoch, leads: true, shows: deposed},
-	{fault: "censor", scenario: briefEpoch, leads: true, shows: deposed},
-	{fault: "censor", scenario: shortEpoch, leads: true, shows: deposed},
+	{fault: "censor", scenario: oneEpoch, leads: true, shows: omits},
+	{fault: "censor", scenario: briefEpoch, leads: true, shows: omits},
+	{fault: "censor", scenario: shortEpoch, leads: true, shows: omits},
+	{fault: "slow leader", scenario: oneEpoch, leads: true, shows: "changing the leader"},
 	{fault: "false acknowledger", scenario: oneEpoch, shows: left},
-	{fault: "false acknowledger", scenario: oneEpoch, leads: true, shows: left},
 	{fault: "false acknowledger", scenario: throughRelays + oneEpoch, shows: left},
 	{fault: "false clock", scenario: oneEpoch, shows: left},
-	{fault: "false clock", scenario: oneEpoch, leads: true, shows: deposed},
-	{fault: "false snapshot", scenario: aLostDisk, shows: "restored a checkpoint"},
-	{fault: "false snapshot", scenario: aLostDisk, leads: true, shows: "sent a false snapshot"},
-	{fault: "two histories", scenario: oneEpoch, leads: true, shows: "has signed two histories", leavesEvidence: true},
+	{fault: "false clock", scenario: oneEpoch, leads: true, shows: stampsAhead},
+	{fault: "false snapshot", scenario: aLostDisk, shows: "sent a false snapshot"},
+	{fault: "two histories", scenario: oneEpoch, leads: true, shows: twoFaced, leavesEvidence: true},
+	{fault: "twin", scenario: oneEpoch, leads: true, shows: twoFaced, leavesEvidence: true},
+	{fault: "junk", scenario: oneEpoch, shows: "has used up its ration"},
 }
 
 func (f faultyRun) name() string {

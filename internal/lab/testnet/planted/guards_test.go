@@ -13,8 +13,8 @@ import (
 var removeGuards = flag.Bool("guards", false, "build without each check of another keeper in turn, which takes minutes")
 
 // guards takes out each check of a keeper. Some TestOneFaulty of the package must then fail.
+// Package recordsim does the same for the rules of the log.
 var guards = map[string]map[string]bt.Mutation{
-	"internal/legacy/replica": guardsOfTheLog,
 	"internal/ledger": {
 		"a batch's signature":  bt.Rewrite("signed-batch", "$err != nil", "false && $0"),
 		"an opening's witness": bt.Rewrite("witnessed-opening", "$check($batch)", "nil"),
@@ -41,42 +41,6 @@ var guards = map[string]map[string]bt.Mutation{
 		"a second feeder's word":                           bt.Rewrite("two-feeders", "$words >= $needed", "$words > 0"),
 		"a keeper's own look at its backup, under rules 6": bt.Rewrite("own-backup", "$unlisted || $own", "false && ($0)"),
 	},
-}
-
-var guardsOfTheLog = map[string]bt.Mutation{
-	"a copy's hash":              bt.Rewrite("same-copy", "$missing || $other", "$missing"),
-	"a leader's votes":           bt.Never("leader-was-elected"),
-	"a vote's signature":         bt.Never("vote-is-signed"),
-	"the log that a vote names":  bt.Never("vote-names-log"),
-	"a commit's proof":           bt.Rewrite("commit-is-proven", "min($claimed, $proven)", "$claimed"),
-	"an acknowledgement's hash":  bt.Never("ack-matches"),
-	"its signature":              bt.Never("ack-is-signed"),
-	"an append's hash":           bt.Never("append-matches-head"),
-	"the order of entries":       bt.Never("entries-in-order"),
-	"their format":               bt.Never("entry-format"),
-	"a message's term":           bt.Never("has-term"),
-	"a heartbeat's context":      bt.Never("heartbeat-context"),
-	"stamps that fall":           bt.Never("stamp-falls"),
-	"stamps before the election": bt.Never("stamp-predates"),
-	"stamps that are ahead":      bt.Never("stamp-ahead"),
-	"stamps that lag":            bt.Never("stamp-lags"),
-	"a count of time":            bt.Never("count-is-possible"),
-	"a second clock":             bt.Rewrite("second-clock", "$own + 1", "$own"),
-	"a read's second word":       bt.Rewrite("read-is-confirmed", "min($round, $confirmed)", "$round"),
-	"the roster":                 bt.Never("roster-names-members"),
-	"a snapshot's cosigner":      bt.Never("snapshot-is-cosigned"),
-	"who asks for a handover":    bt.Rewrite("only-from-leader", "$term && $leader", "$term"),
-	"a handover's signature":     bt.Rewrite("handover-is-signed", "$verify($topic, $heir, $signed)", "true"),
-	"the ration of elections":    bt.Never("ration-unseating"),
-	"the size of a term":         bt.Never("term-is-possible"),
-	"a second complaint":         bt.Rewrite("two-complaints", "$count < 2", "$count < 1"),
-	"the end of excuses":         bt.Never("starved-follower"),
-	"a slow leader's relief":     bt.Rewrite("weary-follower", "$late >= $limit", "$late < 0"),
-	"a dropped leader's time":    bt.Rewrite("dropped-leader", "$ticks > $limit", "false"),
-	"pleas":                      bt.Never("plead"),
-	"their ration":               bt.Never("ration-pleas"),
-	"their stamps":               bt.Never("stamp-of-plea"),
-	"the halt on a fork":         bt.Always("halt-on-fork"),
 }
 
 // TestEveryGuardIsNeeded only checks that each guard is in the code, unless it is run so:

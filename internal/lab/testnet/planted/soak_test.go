@@ -15,8 +15,8 @@ var plantInSoak = flag.Bool("soak", false, "play a soak's schedule with each of 
 func TestTheSoakCatchesAStoppedMajorityAndAFalseAccusation(t *testing.T) {
 	const fourKeepers = 4
 	for failure, bug := range map[string]bt.Mutation{
-		"the run has stalled": bt.Rewrite("missed-change", "$a || $b", "false"),
-		"were deposed":        bt.Rewrite("two-complaints", "$a < 2", "$a < 2 && $recv.ticks != 100"),
+		"the run has stalled": bt.Drop("pass-on-commit"),
+		"were deposed":        bt.Rewrite("name-only-the-guilty", "$a.isToBlame", "$a.replaced != nil"),
 	} {
 		t.Run(failure, func(t *testing.T) {
 			t.Parallel()
