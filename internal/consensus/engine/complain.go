@@ -35,6 +35,10 @@ const (
 // moment is a time by two clocks: all ticks, and those in which the node was not busy.
 type moment struct{ tick, calm int64 }
 
+func (m moment) later(other moment) moment {
+	return moment{max(m.tick, other.tick), max(m.calm, other.calm)}
+}
+
 // patience is the timeouts of a node that watches its leader.
 type patience struct {
 	calm int64
@@ -173,12 +177,13 @@ func (n *Node) isOverdue(since moment, ticks int64) bool {
 
 func (n *Node) isOverdueAt(doublings uint, since moment, ticks int64) bool {
 	p := &n.patience
+	since = since.later(p.led)
 	calmLimit := max(ticks<<doublings, tripsACommit*p.tripTicks+second)
-	if p.calm-max(since.calm, p.led.calm) > calmLimit {
+	if p.calm-since.calm > calmLimit {
 		return true
 	}
 	limit := calmLimit + pauseTicks<<doublings + writesACommit*p.writeTicks
-	return n.ticks-max(since.tick, p.led.tick) > limit // guard: pause-is-bounded
+	return n.ticks-since.tick > limit // guard: pause-is-bounded
 }
 
 // resigned reports whether the view's leader has said that it cannot lead.
@@ -244,7 +249,7 @@ func (n *Node) findGrievance() string {
 		return v.refusal
 	case n.isOverdue(n.patience.unsettled, commitTicks): // guard: complain-of-stall
 		return "it commits nothing"
-	case n.isCensoredAt(n.patience.doublings): // guard: complain-of-omission
+	case leader != n.self && n.isCensoredAt(n.patience.doublings): // guard: complain-of-omission
 		return "it leaves a proposal out"
 	case n.isOverdue(n.closings.dueSince, changeTicks): // guard: complain-of-no-change
 		return "it does not change the keepers"
@@ -256,7 +261,7 @@ func (n *Node) findGrievance() string {
 func (n *Node) isToBlame(leader *link) bool {
 	v := &n.view
 	isPassedOver := func(p *pending) bool {
-		return p.reminded != nil && len(p.Data) <= maxUrgentItemBytes && max(p.reminded.tick, v.enteredTick)+second < v.committedTick
+		return p.reminded != nil && !p.isLarge() && max(p.reminded.tick, v.enteredTick)+second < v.committedTick
 	}
 	isPlain := n.self.standing == Current && slices.ContainsFunc(n.pool.items, isPassedOver) || v.grievance != "" && v.grievance == v.refusal
 	return isPlain && leader != n.self && n.isFitToLead(leader) && n.ticks-leader.hitchTick > steadyTicks

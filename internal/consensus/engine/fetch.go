@@ -170,8 +170,10 @@ func (n *Node) commitThrough(index uint64) {
 		n.pool.drop(m.Item)
 		n.patience.committedBytes += m.cost()
 		n.noteRejoin(m.Link)
+		n.noteLacking(m)
 	}
 	n.pool.sweep()
+	n.pool.changed = true // large items may have waited for this
 	n.fetching.committedTick, n.view.committedTick = n.ticks, n.ticks
 	if n.chain.at(index).Kind == Closing {
 		n.closeGeneration()

@@ -24,7 +24,11 @@ func (n *Node) mayExtend() bool {
 	if tip.Kind == Closing && s.Tip != s.Generation.Root { // guard: nothing-follows-closing
 		return false
 	}
-	return tip.costs-committed.costs < windowBytes && tip.blocks-committed.blocks < windowBlocks
+	return n.uncommittedBytes() < windowBytes && tip.blocks-committed.blocks < windowBlocks
+}
+
+func (n *Node) uncommittedBytes() int64 {
+	return n.chain.at(n.state.Tip.Index).costs - n.chain.at(n.committed).costs
 }
 
 // offerBlocks orders the pool into blocks. It does not wait for earlier ones to commit. But while two

@@ -34,6 +34,9 @@ type link struct {
 	// No offers are sent to it again before resendTick.
 	resendTick int64
 	inquiry    inquiry
+	// holds has the large items that it last said it had in its pool. It lacked the entry lacksThrough when that was committed.
+	holds        map[voting.Digest]bool
+	lacksThrough uint64
 }
 
 // reputation is what a node remembers of another keeper, whichever run of it.

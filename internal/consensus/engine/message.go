@@ -47,6 +47,7 @@ var bodies = []reflect.Type{
 	reflect.TypeFor[Beat](), reflect.TypeFor[Votes](), reflect.TypeFor[Offer](), reflect.TypeFor[Submit](),
 	reflect.TypeFor[Remind](), reflect.TypeFor[Ask](), reflect.TypeFor[Answer](), reflect.TypeFor[Snapshot](),
 	reflect.TypeFor[Inquiry](), reflect.TypeFor[Extent](), reflect.TypeFor[Proof](), reflect.TypeFor[Probe](),
+	reflect.TypeFor[Holds](),
 }
 
 func kindOf(body Body) byte { return byte(slices.Index(bodies, reflect.TypeOf(body).Elem()) + 1) }
@@ -75,7 +76,7 @@ func DecodeMessage(from, to uint64, data []byte) (Message, error) {
 func (m Message) Urgent() bool {
 	switch body := m.Body.(type) {
 	case *Submit:
-		return len(body.Item.Data) <= maxUrgentItemBytes
+		return !body.Item.isLarge()
 	case *Answer, *Snapshot, *Probe:
 		return false
 	}
@@ -153,6 +154,9 @@ type Remind struct {
 	After   uint64
 	Lacking bool
 }
+
+// Holds names the large items in the sender's pool.
+type Holds struct{ Items []voting.Digest }
 
 // Ask wants the receiver's snapshot; or else some items; or else the links after the index After that end at Through.
 type Ask struct {

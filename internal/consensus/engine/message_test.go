@@ -31,7 +31,7 @@ func samples(t testing.TB) map[byte][]byte {
 	c.start(4)
 	c.settle()
 	vote := c.at(1).state.Commit[0]
-	for _, body := range []Body{&Proof{vote, vote}, &Remind{Items: append([][32]byte{}, vote.Block.Hash), After: 1}} {
+	for _, body := range []Body{&Proof{vote, vote}, &Holds{[][32]byte{vote.Block.Hash}}, &Remind{Items: append([][32]byte{}, vote.Block.Hash), After: 1}} {
 		note(&Message{Run: 1, Body: body})
 	}
 	return all

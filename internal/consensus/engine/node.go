@@ -226,6 +226,7 @@ func (n *Node) Tick() {
 	n.listRuns()
 	n.askToRejoin()
 	n.tickPatience()
+	n.tickSpread()
 	n.remind()
 	n.judgeLeader()
 	n.tickFetching()
@@ -265,6 +266,8 @@ func (n *Node) Step(m Message) { // guard: node-step
 		n.takeSubmit(from, body)
 	case *Remind:
 		n.takeRemind(from, body)
+	case *Holds:
+		n.takeHolds(from, body)
 	case *Ask:
 		n.takeAsk(from, body)
 	case *Answer:

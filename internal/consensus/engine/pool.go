@@ -63,6 +63,8 @@ type pending struct {
 	// From the first reminder on: when that was, also in record time.
 	reminded   *moment
 	remindedMs int64
+	// spread is since when the leader could order it: its arrival if it is small, and otherwise when a majority came to hold it.
+	spread *moment
 }
 
 type pool struct {
@@ -83,6 +85,11 @@ func (n *Node) addPending(from *link, item Item) {
 	}
 	entry := &pending{Item: item, from: from, waits: n.moment()}
 	p.items, p.byHash[item.digest], p.changed = append(p.items, entry), entry, true
+	if leader := n.link(n.viewLeader()); !item.isLarge() {
+		entry.spread = new(n.moment())
+	} else if leader != n.self {
+		n.send(leader, n.holdings())
+	}
 	from.pending.add(item, 1)
 	if item.Kind == Rejoin {
 		p.rejoins++
@@ -175,24 +182,22 @@ func (n *Node) isTaken(item Item) bool {
 	return n.state.Begun && n.committed < at && at <= n.state.Tip.Index
 }
 
-// unlogged returns a block's worth of the items of one kind that no block has yet. Small ones go first, so that no burst holds them up.
+// unlogged returns a block's worth of the offerable items of one kind.
 func (n *Node) unlogged(kind ItemKind) (items []Item) {
-	size := 0
-	for _, small := range []bool{true, false} {
-		for _, p := range n.pool.items {
-			if size >= blockBytes || len(items) == maxBlockLinks-1 {
-				break
-			}
-			if p.Kind == kind && small == (len(p.Data) <= maxUrgentItemBytes) && !n.isTaken(p.Item) {
-				items, size = append(items, p.Item), size+len(p.Data)
-			}
+	room := min(blockBytes, windowBytes-n.uncommittedBytes())
+	for p := range n.offerable {
+		if room <= 0 || len(items) == maxBlockLinks-1 {
+			break
+		}
+		if p.Kind == kind {
+			items, room = append(items, p.Item), room-p.Link(0, false).cost()
 		}
 	}
 	return items
 }
 
 // remind tells the leader of the items that have waited long, since a faulty keeper may have kept them from it.
-// It tells all of its own, so that they can complain too.
+// It tells all of its own, so that they can complain too. A leader tells all of every item, so that a majority gets it.
 func (n *Node) remind() {
 	if n.committed < n.state.CommitHead().Index && n.isFetchingWell() {
 		return
@@ -200,7 +205,7 @@ func (n *Node) remind() {
 	own, others := &Remind{After: n.committed}, &Remind{After: n.committed}
 	for _, p := range n.pool.items {
 		list := others
-		if p.from == n.self {
+		if p.from == n.self || n.viewLeader() == n.cfg.ID {
 			list = own
 		}
 		if n.isReminderDue(p) && len(list.Items) < maxAskedItems && n.noteReminder(p) {
@@ -211,8 +216,8 @@ func (n *Node) remind() {
 	if len(own.Items) > 0 {
 		n.broadcast(own) // guard: remind-all
 	}
-	if leader := n.link(n.viewLeader()); len(others.Items) > 0 && leader != n.self {
-		n.send(leader, others) // guard: remind-leader
+	if len(others.Items) > 0 {
+		n.send(n.link(n.viewLeader()), others) // guard: remind-leader
 	}
 }
 
@@ -235,7 +240,7 @@ func (n *Node) noteReminder(p *pending) bool {
 	if p.reminded != nil {
 		return true
 	}
-	passesOn := p.from != n.self && n.viewLeader() != n.cfg.ID && !n.isTaken(p.Item)
+	passesOn := p.from != n.self && !n.isTaken(p.Item)
 	if passesOn && !p.from.passedOn.take(n.pool.refilled, rationBytes, passOnWeight*p.Link(0, false).cost()) {
 		n.pool.drop(p.digest)
 		return false
@@ -267,7 +272,7 @@ func (n *Node) isCensoredAt(doublings uint) bool {
 			ticks += closingTicks // guard: rejoin-waits-its-turn
 		}
 		needsTime := p.Kind == Batch && !n.time.Agreed() // no other leader could stamp it either
-		return p.reminded != nil && !needsTime && n.isOverdueAt(doublings, *p.reminded, ticks)
+		return p.reminded != nil && p.spread != nil && !needsTime && n.isOverdueAt(doublings, p.reminded.later(*p.spread), ticks)
 	})
 }
 

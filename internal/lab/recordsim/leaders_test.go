@@ -213,9 +213,11 @@ func (c *cluster) complainsOfBursts() bool {
 func TestNoFollowerComplainsOfALeaderThatIsOnlySlow(t *testing.T) {
 	testmode.Full(t)
 	for name, slowDown := range map[string]func(*cluster){
-		"distance":  func(c *cluster) { c.setDelay(450) },
-		"all links": func(c *cluster) { c.narrow(from(c.ids...)) },
-		"disks":     func(c *cluster) { c.each(func(k *keeper) { k.writeMs = 3 * second }, c.ids...) },
+		"distance":         func(c *cluster) { c.setDelay(450) },
+		"all links":        func(c *cluster) { c.narrow(from(c.ids...)) },
+		"leader's links":   func(c *cluster) { c.narrow(from(1)) },
+		"followers' links": func(c *cluster) { c.narrow(to(2, 3)) },
+		"disks":            func(c *cluster) { c.each(func(k *keeper) { k.writeMs = 3 * second }, c.ids...) },
 	} {
 		c := running(t, 3)
 		slowDown(c)

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus/engine"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -100,23 +99,11 @@ func playThinLinks(t *testing.T, seed uint64) (elections int) {
 	return c.elections() - before
 }
 
-func TestLargeEntriesOnThinLinksAccuseNoLeader(t *testing.T) {
-	for seed := range testmode.Pick[uint64](2, 9) {
-		playThinLinks(t, seed)
-	}
-}
-
-// A keeper cannot tell a batch that is about ten seconds on the wire from a leader that drips bytes.
-func TestKnownIssueLargeEntriesOnThinLinksCauseElections(t *testing.T) {
-	testmode.Full(t)
-	elections := playThinLinks(t, 2)
-	knownbug.Want(t, elections == 0, "%d elections in a minute, with no fault", elections)
-	for name, isNarrow := range map[string]matcher{"the leader's links": from(1), "the followers' links": to(2, 3)} {
-		t.Run(name, func(t *testing.T) {
-			c := running(t, 3)
-			c.narrow(isNarrow)
-			knownbug.Want(t, !c.complainsOfBursts(), "a follower has complained")
-		})
+func TestLargeEntriesOnThinLinksCauseNoElections(t *testing.T) {
+	for seed := range testmode.Pick[uint64](3, 9) {
+		if elections := playThinLinks(t, seed); elections > 0 {
+			t.Errorf("seed %d: %d elections in a minute, with no fault", seed, elections)
+		}
 	}
 }
 
@@ -214,7 +201,7 @@ func TestTheLeaderDoesNotSendAFollowersLargeProposalOn(t *testing.T) {
 func TestFollowersThatGetNoCopyFetchTheEntry(t *testing.T) {
 	for _, fault := range []func(*cluster){func(*cluster) {}, func(c *cluster) { c.stop(2) }, func(c *cluster) { c.start(2) }} {
 		c := running(t, 5)
-		c.lose(to(3, 4, 5).and(isLargeSubmit))
+		c.lose(from(2).and(to(3, 4, 5)).and(isLargeSubmit))
 		c.propose(2, large("a"))
 		fault(c)
 		c.expectEverywhere("a")
@@ -263,9 +250,9 @@ func TestSlowPathsBetweenFollowersDoNotHoldUpTheLog(t *testing.T) {
 
 func TestASmallProposalPassesABurstThatWaitsForRoom(t *testing.T) {
 	testmode.Full(t)
-	const windowEntries = (32 + 4) << 20 / largeBytes // the last block may reach past the window
+	const windowEntries = 32 << 20 / largeBytes
 	c := running(t, 3)
-	release := c.hold(func(m engine.Message) bool { return m.From != 1 && !is[*engine.Submit](m) })
+	release := c.hold(func(m engine.Message) bool { return m.From != 1 && !is[*engine.Submit](m) && !is[*engine.Holds](m) })
 	for i := range 2 * windowEntries {
 		c.offer(1, large(fmt.Sprint("large ", i)))
 	}

@@ -26,8 +26,8 @@ const (
 
 // plot is what the planted code remembers. Only the node that speaks for a keeper uses it, and never its twin.
 var plot struct {
-	// hasLed is set once the faulty keeper has had its turn.
-	hasLed bool
+	// hasLed is set once the faulty keeper has had its turn, and wasMisled once this one has been sent its snapshot.
+	hasLed, wasMisled bool
 	// falseTip is the end of the second chain, which follows the true one's entry at the same index.
 	falseTip voting.Point
 	late     []lateMessage
@@ -43,10 +43,14 @@ type lateMessage struct {
 // seesSecondFace splits the sound keepers. With the faulty one, the second half is a majority.
 func seesSecondFace(id, keepers uint64) bool { return id > keepers/2 }
 
-// intercept reports whether the faulty keeper keeps a message from its node.
+// intercept reports whether a message is kept from the node. A sound keeper gets the faulty one's snapshot first.
 func (n *Node) intercept(m Message) bool {
 	submit, isSubmit := m.Body.(*Submit)
+	_, isSnapshot := m.Body.(*Snapshot)
 	switch {
+	case isSnapshot:
+		plot.wasMisled = plot.wasMisled || m.From == faultyID && n.snapshots.askedTick != 0
+		return !plot.wasMisled
 	case !isSubmit || submit.Item.Kind != Batch || n.Leader() != n.cfg.ID:
 		return false
 	case inject.Is("censor"):
@@ -67,6 +71,11 @@ func (n *Node) scheme() {
 	n.giveFaultyKeeperItsTurn()
 	for ; len(plot.late) > 0 && plot.late[0].dueTick <= n.ticks; plot.late = plot.late[1:] {
 		n.takeSubmit(n.link(plot.late[0].From), plot.late[0].Body.(*Submit))
+	}
+	for _, l := range n.links {
+		if inject.Is("false snapshot") && n.isLive(l) && l.standing == Empty {
+			n.sendSnapshot(l)
+		}
 	}
 	if inject.Is("junk") && n.ticks > plot.junkTick {
 		plot.junkTick = n.ticks

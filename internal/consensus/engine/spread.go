@@ -1,0 +1,95 @@
+package engine
+
+import (
+	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus/voting"
+)
+
+// A block commits only once a quorum holds its batches, and all later blocks wait behind it. On thin links a large batch takes
+// many seconds to get there. So keepers tell each other which ones they hold, and a leader orders one, and is blamed
+// for not doing so, only once a majority has it. Small batches travel as fast as offers do.
+
+func (i Item) isLarge() bool { return len(i.Data) > maxUrgentItemBytes }
+
+// holdings lists the oldest large items of each keeper that this one has in its pool.
+func (n *Node) holdings() *Holds {
+	m, listed := new(Holds), map[*link]int{}
+	for _, p := range n.pool.items {
+		if p.isLarge() && listed[p.from] < maxAskedItems/len(n.links) {
+			listed[p.from]++
+			m.Items = append(m.Items, p.digest)
+		}
+	}
+	return m
+}
+
+// takeHolds keeps the earlier word on items that are still in this pool, since the sender may have committed them first.
+func (n *Node) takeHolds(from *link, m *Holds) {
+	holds := map[voting.Digest]bool{}
+	for digest := range from.holds {
+		if n.pool.byHash[digest] != nil {
+			holds[digest] = true
+		}
+	}
+	for _, digest := range m.Items {
+		holds[digest] = true
+	}
+	from.holds, n.pool.changed = holds, true
+}
+
+// noteLacking takes an entry that is just committed. A keeper that lacks it can store nothing more until it has fetched it.
+func (n *Node) noteLacking(m *mark) {
+	for _, l := range n.links {
+		if m.Size > maxUrgentItemBytes && l != n.self && !l.holds[m.Item] {
+			l.lacksThrough = m.point.Index
+		}
+	}
+}
+
+// holdersAmong returns those of some keepers that hold an item of the pool.
+func (n *Node) holdersAmong(ids []uint64, p *pending) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return id != n.cfg.ID && !n.link(id).holds[p.digest] })
+}
+
+// tickSpread repeats this keeper's holdings, and notes which large items a majority has come to hold.
+func (n *Node) tickSpread() {
+	if held := n.holdings(); len(held.Items) > 0 && n.ticks%beatTicks == 1 {
+		n.broadcast(held) // guard: repeat-holdings
+	}
+	for _, p := range n.pool.items {
+		if p.spread == nil && len(n.holdersAmong(n.roster(), p)) >= n.state.Generation.Majority() {
+			p.spread = new(n.moment())
+		}
+	}
+}
+
+// offerable yields the items that no block has yet: the small ones, so that no burst holds them up,
+// and then the large ones for as long as one majority holds the whole chain with them.
+func (n *Node) offerable(yield func(*pending) bool) {
+	isBehind := func(id uint64) bool { return n.link(id).beat.Committed < n.link(id).lacksThrough }
+	abreast := slices.DeleteFunc(slices.Clone(n.roster()), isBehind)
+	holders, majority := abreast, n.state.Generation.Majority()
+	var large []*pending
+	for _, p := range n.pool.items {
+		switch taken := n.isTaken(p.Item); {
+		case p.isLarge() && taken:
+			holders = n.holdersAmong(holders, p)
+		case p.isLarge():
+			large = append(large, p)
+		case !taken && !yield(p):
+			return
+		}
+	}
+	for _, p := range large {
+		fewer := n.holdersAmong(holders, p)
+		if len(fewer) >= majority { // guard: offer-what-is-held
+			holders = fewer
+			if !yield(p) {
+				return
+			}
+		} else if len(n.holdersAmong(abreast, p)) >= majority {
+			return // another majority holds it, so it is next once the rest are committed
+		}
+	}
+}
