@@ -81,7 +81,7 @@ func TestAJointKeyRunsTheNetworkAndNoMemberCanAlone(t *testing.T) {
 	b.sign(2, "It is signed")
 	expectOn(t, c, draftCommand(), 0, "It is carried out", "send", b.draft)
 
-	if drafts := b.attend(keepersCommand(), "now [1 2]", "remove", "3", "--operator-key", b.file); drafts != 2 {
+	if drafts := b.attend(keepersCommand(), "to be [1 2]", "remove", "3", "--operator-key", b.file); drafts != 2 {
 		t.Errorf("a change of keepers took %d drafts", drafts)
 	}
 	b.attend(keepersCommand(), "certificates of keepers [1 2", "renew", "--operator-key", b.file)

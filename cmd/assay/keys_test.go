@@ -118,7 +118,7 @@ func TestTheOperatorsKeyIsReplacedAndTheOldOneCanDoNothing(t *testing.T) {
 	// The listed relay does not run, and is the only server that the renewal misses.
 	expectOn(t, c, keepersCommand(), exitUnavailable, "Renewed the certificates of keepers [1 2 3].\nrelay 1:", "renew")
 	refuseAdminCalls(t, c, old)
-	expectOn(t, c, keepersCommand(), 0, "now [1 2]", "remove", "3")
+	expectOn(t, c, keepersCommand(), 0, "to be [1 2]", "remove", "3")
 	c.Stop(3)
 	c.Play()
 

@@ -83,7 +83,7 @@ func TestARecoveryKeyTakesTheNetworkBackFromAThiefWhoHasReplacedTheKey(t *testin
 	expectOn(t, c, keysCommand(), 0, "is now "+public, "recover", recovery)
 	expectOn(t, c, keysCommand(), 0, "is now "+public, "recover", recovery)
 	expectOn(t, c, keysCommand(), 0, "is now", "replace", "--operator-key", recovery)
-	expectOn(t, c, keepersCommand(), 0, "now [1]", "remove", "2", "--operator-key", recovery)
+	expectOn(t, c, keepersCommand(), 0, "to be [1]", "remove", "2", "--operator-key", recovery)
 	if old, _ := settingsByFile(t, firstFile); len(old.Keepers()) != 1 || len(old.Successions()) != protocol.MaxSuccessions+2 {
 		t.Errorf("a client with the first file follows keepers %v, and %d successions", old.Keepers(), len(old.Successions()))
 	}

@@ -62,5 +62,5 @@ func TestTheOperatorsCallsWorkAfterTheMostReplacementsOfItsKey(t *testing.T) {
 		expectOn(t, c, vouchCommand(), 0, "now counts", "--keeper", id)
 	}
 	c.Leader()
-	expectOn(t, c, keepersCommand(), 0, "are now [1 2]", "remove", "3")
+	expectOn(t, c, keepersCommand(), 0, "are to be [1 2]", "remove", "3")
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -41,7 +42,7 @@ func BearingOf(status *pb.NetworkStatus, sites *pb.Sites) (Bearing, bool) {
 		return Bearing{}, false
 	}
 	voters := furthest.GetMembers()
-	hasChanged := furthest.GetRoster().GetGeneration() > setup.FirstGeneration
+	hasChanged := cmp.Or(furthest.GetOrdered(), furthest.GetRoster()).GetGeneration() > setup.FirstGeneration
 	return Bearing{
 		Keepers: voters, Sites: sites, Rules: protocol.RulesOf(furthest.GetEpoch()),
 		Unconfirmed: hasChanged && countFollowing(status, voters) < followersNeeded(len(voters)),
