@@ -341,3 +341,17 @@ func TestClocksThatJumpTogetherCostNoLeader(t *testing.T) {
 		c.commit(leader, 3000)
 	}
 }
+
+func TestAnEmptyDiskRejoinsThoughItHearsOnlyAsManyAsMakeAMajorityWithIt(t *testing.T) {
+	c := started(t, 5)
+	others := c.followers()
+	emptied, unheard := others[0], []uint64{others[1].id, others[2].id}
+	c.crash(emptied.id)
+	emptied.disk.Wipe()
+	c.filter = func(m *Message) bool {
+		return !(m.From == emptied.id && slices.Contains(unheard, m.To) || m.To == emptied.id && slices.Contains(unheard, m.From))
+	}
+	c.start(emptied.id)
+	c.settle()
+	c.commit(emptied, 1000)
+}
