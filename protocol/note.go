@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"kestrelgrid.example/assay/internal/support/shallow"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -33,8 +32,10 @@ func NotedClaims(notes *pb.Notes) []*pb.Claim {
 func withChallenge(claims []*pb.Claim, epoch uint64, challenge []byte) []*pb.Claim {
 	copies := make([]*pb.Claim, len(claims))
 	for i, claim := range claims {
-		copies[i] = shallow.Copy(claim)
-		copies[i].Epoch, copies[i].Challenge = epoch, challenge
+		copies[i] = &pb.Claim{
+			Epoch: epoch, Challenge: challenge, Host: claim.GetHost(), Score: claim.GetScore(), Root: claim.GetRoot(),
+			Signature: claim.GetSignature(), Signer: claim.GetSigner(), KnowsNextRules: claim.GetKnowsNextRules(), Class: claim.GetClass(),
+		}
 	}
 	return copies
 }
