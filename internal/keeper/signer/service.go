@@ -13,24 +13,23 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// relaysGap is the time between two messages to a relay, unless a new revision cuts it short.
-const relaysGap = 250 * time.Millisecond
+// feedGap is the time between two messages of a feed, unless its follower waits for a bulletin.
+const feedGap = 250 * time.Millisecond
 
 // Service is the SignerService for one kind of caller.
 type Service struct {
 	signer *Signer
 	admit  func(ctx context.Context, token []byte) error
-	gap    time.Duration
 }
 
-// ForKeepers serves the other keepers, whose answers to posts wait for each bulletin.
+// ForKeepers serves the other keepers.
 func (s *Signer) ForKeepers() Service {
 	return Service{signer: s, admit: func(context.Context, []byte) error { return nil }}
 }
 
 // ForRelays serves the callers that admit does not refuse.
 func (s *Signer) ForRelays(admit func(ctx context.Context, token []byte) error) Service {
-	return Service{signer: s, admit: admit, gap: relaysGap}
+	return Service{signer: s, admit: admit}
 }
 
 // FollowSigner sends bulletins until its caller leaves, or is no longer admitted.
@@ -41,7 +40,7 @@ func (s Service) FollowSigner(ctx context.Context, r *pb.FollowSignerRequest, fe
 		if err := s.admit(ctx, r.GetToken()); err != nil {
 			return err
 		}
-		signed, revised := s.signer.onSigned.Wait(), s.signer.onRevision.Wait()
+		signed, awaited := s.signer.onSigned.Wait(), s.signer.awaitedBy(r.GetKeeper()).Wait()
 		message := s.signer.after(sentIndex)
 		if message == nil {
 			wake.Sleep(ctx, time.Hour, signed)
@@ -56,7 +55,7 @@ func (s Service) FollowSigner(ctx context.Context, r *pb.FollowSignerRequest, fe
 		if err := feed.Send(message); err != nil {
 			return err
 		}
-		wake.Sleep(ctx, s.gap, revised)
+		wake.Sleep(ctx, feedGap, awaited)
 	}
 	return ctx.Err()
 }

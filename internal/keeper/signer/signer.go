@@ -39,8 +39,9 @@ type Config struct {
 type Signer struct {
 	Config
 	queue chan applied
-	// onSigned fires after each bulletin, and onRevision after one with a new revision.
-	onSigned, onRevision wake.Signal
+	// onSigned fires after each bulletin, and onAwaited after one that some followers wait for.
+	onSigned  wake.Signal
+	onAwaited [1 + protocol.MaxKeepers]wake.Signal
 
 	mu sync.Mutex
 	// recent has the last bulletins, oldest first, and places the posts of those whose batches are this keeper's.
@@ -122,10 +123,22 @@ func (s *Signer) sign(a applied) error {
 	s.Board.Add(s.ID, []*pb.Bulletin{signed.bulletin}, news)
 	revised := s.keep(signed, news, a.after.Summary().GetRevision())
 	s.onSigned.Fire()
-	if revised {
-		s.onRevision.Fire()
+	if signed.bulletin.GetPostsRoot() != nil {
+		s.awaitedBy(a.entry.GetBatch().GetKeeper()).Fire()
+	}
+	for i := 0; revised && i < len(s.onAwaited); i++ {
+		s.onAwaited[i].Fire()
 	}
 	return nil
+}
+
+// awaitedBy returns the signal of a keeper, or for 0 that of all relays. All wait for a new revision, and a keeper also for
+// the entries that have its posts. Keepers may share a signal, which only sends them more messages.
+func (s *Signer) awaitedBy(keeper uint64) *wake.Signal {
+	if keeper == 0 {
+		return &s.onAwaited[0]
+	}
+	return &s.onAwaited[1+keeper%protocol.MaxKeepers]
 }
 
 func (s *Signer) accepted(a applied) (leaves []merkle.Hash) {

@@ -17,6 +17,9 @@ import (
 // Kept is how many of each keeper's last bulletins a server holds. That is a few seconds' worth at the busiest.
 const Kept = 1024
 
+// freshMs spares a busy log's bulletins their checks. Only beats would send them.
+const freshMs = 250
+
 // Board holds each keeper's last bulletins, and finds those that enough keepers have signed alike. It is safe for concurrent use.
 type Board struct {
 	// Network is the network's ID, and Roster returns the one that clients follow.
@@ -24,8 +27,9 @@ type Board struct {
 	Roster  func() *pb.Roster
 	// OnRevision fires when Latest has a new revision that hosts must hear of at once.
 	OnRevision wake.Signal
-	// OnContradiction, if set, is told when two keepers contradict the one with the ID Own. It must not call the Board.
-	Own             uint64
+	// Own is the ID of the keeper that this is part of, if any. Its signatures need no check.
+	Own uint64
+	// OnContradiction, if set, is told when two keepers contradict that one. It must not call the Board.
 	OnContradiction func(Contradiction)
 
 	latest atomic.Pointer[Confirmed]
@@ -51,7 +55,12 @@ type Confirmed struct {
 	News    *pb.News
 }
 
-// Latest returns the newest confirmed bulletin whose news are at hand, or nil.
+// isAsGoodAs reports whether a later bulletin is of the same revision, and hardly fresher.
+func (c *Confirmed) isAsGoodAs(later *pb.Bulletin, news *pb.News) bool {
+	return c != nil && news.GetEpoch().GetRevision() == c.News.GetEpoch().GetRevision() && later.GetStamp() < c.Bulletin.GetStamp()+freshMs
+}
+
+// Latest returns a confirmed bulletin of the newest revision, at most freshMs older than any other, or nil.
 func (b *Board) Latest() *Confirmed { return b.latest.Load() }
 
 func (b *Board) checker() Checker { return Checker{b.Network, b.Roster()} }
@@ -84,24 +93,27 @@ func (b *Board) hold(keeper uint64, bulletins []*pb.Bulletin, news []byte) {
 		b.signed = map[uint64][]*signed{}
 	}
 	// A keeper that starts again signs its log again.
-	own := slices.DeleteFunc(b.signed[keeper], func(s *signed) bool { return s.GetIndex() >= bulletins[0].GetIndex() })
+	own := b.signed[keeper]
+	for len(own) > 0 && own[len(own)-1].GetIndex() >= bulletins[0].GetIndex() {
+		own = own[:len(own)-1]
+	}
 	for _, bulletin := range bulletins {
 		own = append(own, &signed{Bulletin: bulletin})
 	}
 	own[len(own)-1].news = news
-	b.signed[keeper] = slices.Delete(own, 0, max(len(own)-Kept, 0))
+	b.signed[keeper] = own[max(len(own)-Kept, 0):]
 	keepers := b.Roster().GetKeepers()
 	maps.DeleteFunc(b.signed, func(id uint64, _ []*signed) bool { return protocol.FindKeeper(keepers, id) == nil })
 }
 
-// publish makes a bulletin the latest, if it is confirmed and has its news.
+// publish makes a bulletin the latest, if it is confirmed, has its news, and is worth a check of its signatures.
 func (b *Board) publish(end *signed) bool {
-	bulletin := b.confirm(end.Bulletin)
-	if bulletin == nil {
+	news, err := ReadNews(end.Bulletin, end.news)
+	if err != nil || b.Latest().isAsGoodAs(end.Bulletin, news) {
 		return false
 	}
-	news, err := ReadNews(bulletin, end.news)
-	if err != nil {
+	bulletin := b.confirm(end.Bulletin)
+	if bulletin == nil {
 		return false
 	}
 	was := b.latest.Swap(&Confirmed{bulletin, end.news, news})
@@ -129,10 +141,13 @@ func (b *Board) confirm(wanted *pb.Bulletin) *pb.Bulletin {
 	if len(alike) < needed {
 		return nil
 	}
+	if own := slices.IndexFunc(alike, func(s *pb.KeeperSignature) bool { return s.GetKeeper() == b.Own }); own > 0 {
+		alike[0], alike[own] = alike[own], alike[0]
+	}
 	confirmed := shallow.Copy(wanted)
 	confirmed.Signatures = nil
 	for _, s := range alike {
-		if len(confirmed.GetSignatures()) < needed && checker.isSigned(s.GetKeeper(), hash, s.GetSignature()) {
+		if len(confirmed.GetSignatures()) < needed && (s.GetKeeper() == b.Own || checker.isSigned(s.GetKeeper(), hash, s.GetSignature())) {
 			confirmed.Signatures = append(confirmed.Signatures, s)
 		}
 	}

@@ -90,7 +90,7 @@ func (s *Signers) follow(ctx context.Context, keeper uint64) error {
 		return errNoWay
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	feed, err := client.FollowSigner(ctx, &pb.FollowSignerRequest{Token: s.Token})
+	feed, err := client.FollowSigner(ctx, &pb.FollowSignerRequest{Token: s.Token, Keeper: s.Own})
 	if err != nil {
 		cancel()
 		return err

@@ -707,7 +707,9 @@ func (x *ReadClocksResponse) GetRoster() *Roster {
 type FollowSignerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ForwardRequest. It is absent between keepers.
-	Token         []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Token []byte `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// The keeper that asks, if one does. It is sent at once the bulletins of the entries that have its posts.
+	Keeper        uint64 `protobuf:"varint,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +749,13 @@ func (x *FollowSignerRequest) GetToken() []byte {
 		return x.Token
 	}
 	return nil
+}
+
+func (x *FollowSignerRequest) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
 }
 
 type FollowSignerResponse struct {
@@ -959,9 +968,10 @@ const file_assay_v1_bulletin_proto_rawDesc = "" +
 	"\breadings\x18\x01 \x03(\v2\x16.assay.v1.ClockReadingR\breadings\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\rR\bposition\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12(\n" +
-	"\x06roster\x18\x04 \x01(\v2\x10.assay.v1.RosterR\x06roster\"+\n" +
+	"\x06roster\x18\x04 \x01(\v2\x10.assay.v1.RosterR\x06roster\"C\n" +
 	"\x13FollowSignerRequest\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\fR\x05token\"\\\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12\x16\n" +
+	"\x06keeper\x18\x02 \x01(\x04R\x06keeper\"\\\n" +
 	"\x14FollowSignerResponse\x120\n" +
 	"\tbulletins\x18\x01 \x03(\v2\x12.assay.v1.BulletinR\tbulletins\x12\x12\n" +
 	"\x04news\x18\x02 \x01(\fR\x04news\"<\n" +
