@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -19,6 +20,7 @@ func (k *Keeper) openMender() {
 		Archive: k.archive, Core: k.core, Others: k.others, UpToDate: k.health.UpToDate, OnArchive: &k.latest.OnArchive, Logger: k.log,
 		Network: k.config.Network, Peers: func() *http.Client { return k.peers.Client() },
 		Shelf: k.shelf, KeepEpochs: k.config.Bucket.KeepEpochs, Claim: k.claimBucket, Memory: uint64(k.memory()),
+		LeastShared: cmp.Or(k.config.LeastSharedClaims, mend.LeastSharedClaims),
 		Refetched: func() {
 			k.core.GatherAgain()
 			k.latest.NoteArchived()

@@ -83,6 +83,8 @@ type Config struct {
 	Data disk.FS
 	// KeepOpenings is how many of the latest settled epochs keep their openings.
 	KeepOpenings uint64
+	// LeastSharedClaims is the size from which only two keepers pack an epoch; mend.LeastSharedClaims if 0.
+	LeastSharedClaims uint32
 	// Backup, if set, is given the log and the settled epochs. Answers to orders then wait for it, on every keeper.
 	Backup backups.Target
 	// Bucket, if it names one, takes the settled epochs, and the old ones leave the disk.

@@ -61,6 +61,9 @@ func (k *Keeper) archiveSettled(ctx context.Context) error {
 	for ctx.Err() == nil {
 		start := time.Now()
 		k.archiving.Lock()
+		if settled := k.core.NextToArchive(); settled != nil {
+			k.mender.Borrow(ctx, settled, k.core.View().Roster().GetKeepers())
+		}
 		number, err := k.core.Archive(k.replica)
 		k.archiving.Unlock()
 		if err != nil {

@@ -20,6 +20,15 @@ type Log interface {
 // Unarchived returns how many settled epochs wait in memory for Archive.
 func (c *Core) Unarchived() int { return len(c.state.Load().settled) }
 
+// NextToArchive returns the summary of the oldest of those, or nil.
+func (c *Core) NextToArchive() *pb.Epoch {
+	settled := c.state.Load().settled
+	if len(settled) == 0 {
+		return nil
+	}
+	return settled[0].Summary()
+}
+
 // LastArchived returns the checkpoint after the last epoch in the archive.
 func (c *Core) LastArchived() *pb.Checkpoint {
 	s := c.state.Load()

@@ -91,6 +91,8 @@ type Core struct {
 	publishing sync.Mutex
 	broken     atomic.Bool
 	useful     int
+	// logged has the digests of the open epoch's proofs. It belongs to Apply and Restore.
+	logged []proofs.Digest
 
 	openings openings
 	outbox   outbox
@@ -189,6 +191,11 @@ func (c *Core) Apply(committed consensus.Entry) error {
 	}
 	if digests := epochs.ProofsOf(entry.Entry, epoch); len(digests) > 0 {
 		c.config.Proofs.Logged(epoch, digests)
+		c.logged = append(c.logged, digests...)
+	}
+	if applied.Settled != nil {
+		c.gathering.lastSettled.Store(&loggedProofs{epoch, c.logged})
+		c.logged = nil
 	}
 	if was := c.View(); was.Phase() == pb.Phase_PHASE_WORK && c.ledger.View().Phase() != pb.Phase_PHASE_WORK {
 		c.noting.holder.Drop(was.Summary())
@@ -240,7 +247,7 @@ func (c *Core) Restore(index uint64, snapshot []byte) error {
 	if err != nil {
 		return fmt.Errorf("restore the snapshot at entry %d: %w", index, err)
 	}
-	c.ledger = restored
+	c.ledger, c.logged = restored, nil
 	c.recent.pass(c.View(), restored.View())
 	c.publish(func(s *state) { *s = state{view: restored.View()} })
 	return nil

@@ -64,6 +64,21 @@ type gathering struct {
 	pending []uint64
 	// again is set if it must look at every epoch once more.
 	again atomic.Bool
+	// lastSettled saves reading the record of the last epoch that was settled here.
+	lastSettled atomic.Pointer[loggedProofs]
+}
+
+// loggedProofs are the digests of all of an epoch's proofs.
+type loggedProofs struct {
+	epoch   uint64
+	digests []proofs.Digest
+}
+
+func (c *Core) proofsOf(number uint64) ([]proofs.Digest, error) {
+	if last := c.gathering.lastSettled.Load(); last != nil && last.epoch == number {
+		return slices.Clip(last.digests), nil
+	}
+	return c.store.Proofs(number)
 }
 
 // GatherAgain tells GatherProofs that the openings or proofs of archived epochs have come or gone.
@@ -131,7 +146,7 @@ func (c *Core) examine(number uint64) error {
 		c.config.Proofs.Forget(number, number)
 		return nil
 	}
-	digests, err := c.store.Proofs(number)
+	digests, err := c.proofsOf(number)
 	if err != nil {
 		return err
 	}

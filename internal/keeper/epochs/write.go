@@ -56,16 +56,20 @@ func textKey[T string | []byte](section byte, text T) []byte { return append([]b
 // Write stores a settled epoch with its log entries, unless it is stored already.
 // If another history's epoch is stored under its number, the error is a ForeignError.
 func (s *Store) Write(epoch ledger.Record, entries iter.Seq2[*pb.Entry, error]) error {
+	stored, err := s.archive.Has(epoch.Number())
+	if err != nil {
+		return fmt.Errorf("archive epoch %d: %w", epoch.Number(), err)
+	}
+	if stored {
+		return s.checkStored(epoch)
+	}
 	packings, err := s.packings(epoch)
 	if err != nil {
 		return err
 	}
 	begun, err := s.archive.BeginPacked(epoch.Number(), packings)
 	if errors.Is(err, fs.ErrExist) {
-		if err := s.CheckEnd(epoch.After()); IsForeign(err) {
-			return err
-		}
-		return nil
+		return s.checkStored(epoch)
 	} else if err != nil {
 		return err
 	}
@@ -91,6 +95,21 @@ func (s *Store) Write(epoch ledger.Record, entries iter.Seq2[*pb.Entry, error]) 
 		return fmt.Errorf("archive epoch %d: %w", epoch.Number(), w.err)
 	}
 	return w.Commit()
+}
+
+// checkStored fails only if the stored epoch is another history's. Damage is repaired by other means.
+func (s *Store) checkStored(epoch ledger.Record) error {
+	if err := s.CheckEnd(epoch.After()); IsForeign(err) {
+		return err
+	}
+	return nil
+}
+
+// MayBorrow reports whether an epoch is yet to be stored, and another keeper's record of it would do. That may rest on the one before.
+func (s *Store) MayBorrow(number uint64) bool {
+	stored, err := s.archive.Has(number)
+	follows, _ := s.archive.Has(number - 1)
+	return !stored && err == nil && (follows || number == 1) && !s.startWhole.Load()
 }
 
 // writer encodes messages into an epoch's files, and keeps the first error.

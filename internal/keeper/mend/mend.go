@@ -43,6 +43,8 @@ type Config struct {
 	Core    Core
 	// Memory is the limit of the process, in bytes. With 0, a copy may take any.
 	Memory uint64
+	// LeastShared is how many claims an epoch must have for Borrow to copy it.
+	LeastShared uint32
 	// Shelf is the archive's folder if the keeper has a bucket. The latest KeepEpochs then also stay on the disk.
 	Shelf      *shelf.Shelf
 	KeepEpochs uint64

@@ -33,6 +33,7 @@ func (m *Mender) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+fingerprintPath+"{name}", m.serveFingerprint)
 	mux.HandleFunc("GET "+damagePath+"{name}", m.serveDamage)
 	mux.HandleFunc("GET "+hintsPath+"{epoch}", m.serveHints)
+	mux.HandleFunc("GET "+digestsPath+"{epoch}", m.serveDigests)
 }
 
 func (m *Mender) source(keeper uint64) archive.Source {
