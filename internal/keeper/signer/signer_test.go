@@ -13,7 +13,7 @@ import (
 )
 
 // Keeper 3 takes a post while keeper 2 is down, so only keeper 1 can give the second signature.
-func TestAPostWaitsForNoSignatureOfAKeeperThatIsBeingReplaced(t *testing.T) {
+func TestAKeeperThatIsBeingReplacedStillSecondsAPost(t *testing.T) {
 	ledgertest.Since(t, protocol.Version7)
 	for name, isReplaced := range map[string]bool{"keeper 1 stays": false, "keeper 1 waits to be replaced": true} {
 		t.Run(name, func(t *testing.T) {
@@ -32,7 +32,7 @@ func TestAPostWaitsForNoSignatureOfAKeeperThatIsBeingReplaced(t *testing.T) {
 				if err := results[0].Err; err != nil {
 					t.Fatal(err)
 				}
-				board := &bulletins.Board{Network: n.Operator.Network, Roster: n.View().OrderedRoster}
+				board := &bulletins.Board{Network: n.Operator.Network, Roster: n.View().Roster}
 				entry := &pb.Entry{Index: n.View().Index(), Stamp: n.Now, Batch: &pb.Batch{Keeper: 3, Commands: posts}}
 				signAs := func(id uint64) *Signer {
 					s := New(Config{ID: id, Key: ledgertest.Keeper(board.Network, id), Board: board, View: n.View})
@@ -47,7 +47,7 @@ func TestAPostWaitsForNoSignatureOfAKeeperThatIsBeingReplaced(t *testing.T) {
 				if waited := time.Since(askedAt); waited > 0 {
 					t.Errorf("the answer waited %v", waited)
 				}
-				if isAcknowledged := acknowledgement != nil; isAcknowledged == isReplaced {
+				if len(acknowledgement.GetBulletin().GetSignatures()) != 2 {
 					t.Errorf("the acknowledgement is %v", acknowledgement)
 				}
 			})
