@@ -58,7 +58,7 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 		return nil, envelope.ErrUnsealed
 	}
 	r.noteIfClosing(ctx, q)
-	expired, err := r.hold(ctx, q, knownRelays)
+	calm, err := r.hold(ctx, q, knownRelays)
 	if err != nil {
 		if kind.IsLookUp() && ctx.Err() == nil {
 			if reply := r.askWithoutQuorum(ctx, kind, q); reply != nil {
@@ -70,7 +70,6 @@ func (r *Relay) ask(ctx context.Context, q *pb.Question, knownRelays uint64) (*p
 	if err := serve.HoldAnswer(ctx, briefsSize(q)); err != nil {
 		return nil, err
 	}
-	calm := expired || kind == envelope.Poll && q.GetKeeper() != 0
 	var giveUpAt time.Time
 	for pauses := retry.Doubling(firstPause, longestPause); ; {
 		batchers := r.batchers
@@ -133,8 +132,8 @@ func briefsSize(q *pb.Question) int {
 }
 
 // hold does a long poll's waiting, so that keepers hear of it only when there is news or its time is over.
-// It reports whether a Watch has waited in vain.
-func (r *Relay) hold(ctx context.Context, q *pb.Question, knownRelays uint64) (expired bool, err error) {
+// It reports whether the question is calm: a Watch that has waited in vain, or that only asks a second keeper.
+func (r *Relay) hold(ctx context.Context, q *pb.Question, knownRelays uint64) (calm bool, err error) {
 	// A request that cannot be decoded waits for nothing, and a keeper refuses it.
 	switch q.GetProcedure() {
 	case api.NodeServiceWatchProcedure:
@@ -144,7 +143,10 @@ func (r *Relay) hold(ctx context.Context, q *pb.Question, knownRelays uint64) (e
 			return watch.GetAfterRevision() == 0 || s.announced > watch.GetAfterRevision() || s.hasNewRelays(knownRelays)
 		}
 		now, err := r.await(ctx, &r.revised, serve.WaitOf(watch.GetWaitMs()), 0, revised)
-		return err == nil && watch.GetWaitMs() > 0 && !revised(now), err
+		if watch.GetWaitMs() == 0 {
+			return q.GetKeeper() != 0, err
+		}
+		return err == nil && !revised(now), err
 	case api.RecordServiceStreamFactsProcedure:
 		facts := new(pb.StreamFactsRequest)
 		_ = bounded.Small.Unmarshal(q.GetRequest(), facts)
