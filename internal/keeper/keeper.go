@@ -31,6 +31,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/keeper/mend"
 	"kestrelgrid.example/assay/internal/keeper/metrics"
+	"kestrelgrid.example/assay/internal/keeper/notes"
 	"kestrelgrid.example/assay/internal/keeper/posts"
 	"kestrelgrid.example/assay/internal/keeper/prover"
 	"kestrelgrid.example/assay/internal/keeper/shelving"
@@ -142,6 +143,7 @@ type Keeper struct {
 	health     *health.Monitor
 	feeder     *backups.Feeder
 	evidence   *evidence.Book
+	notes      *notes.File
 
 	peers   *peer.Transport
 	members *members.Group
@@ -246,10 +248,13 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.shares = &members.Shares{Keys: k.config.Keys, Identity: k.identity, Damaged: k.metrics.DamagedShares.Inc}
 	k.shares.Dealing = func(roster *pb.Roster) *pb.Dealing { return k.core.View().DealingOf(roster) }
 	k.openBulletins()
+	var storedNotes []*pb.Notes
+	k.notes, storedNotes = notes.OpenFile(k.config.Data, k.log)
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
 		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: k.workersUnder, FirstNonce: mathrand.Uint64(),
 		Signer: k.signer, Skipped: k.reportSkipped, Runner: &k.runner, NotesWait: k.toLogNotes.Send, Applied: k.bulletins.Applied,
+		StoreNotes: k.notes.Keep, StoredNotes: storedNotes,
 		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) && k.mender.DoneWithOpenings() },
 	})
 	if err != nil {

@@ -32,6 +32,7 @@ func (k *Keeper) propose(ctx context.Context) error {
 
 // logNotes checks hosts' closing notes once the seal is due, which takes too long for the loop that proposes.
 func (k *Keeper) logNotes(ctx context.Context) error {
+	go k.notes.Run(ctx) // nothing waits for it, since its disk may hang
 	for wake.Sleep(ctx, time.Hour, k.toLogNotes) {
 		k.core.LogNotes()
 		k.toPropose.Send()

@@ -56,6 +56,9 @@ type Config struct {
 	NewestRules uint32
 	// NotesWait is called, and must not block, when LogNotes has work to do.
 	NotesWait func()
+	// StoreNotes, if set, is the Keep of a notes.File, and StoredNotes are the arrivals that it had at the start.
+	StoreNotes  func(e *pb.Epoch, now int64, claims []*pb.Claim)
+	StoredNotes []*pb.Notes
 	// Applied, if set, is told of each entry that the rules do not skip, before its commands are answered. It must not block.
 	Applied func(entry *pb.Entry, results []ledger.Result, after *ledger.View)
 	// Skipped is told of each entry that the rules skip.
@@ -136,7 +139,7 @@ func New(config Config) (*Core, error) { // guard: new-core
 		return nil, err
 	}
 	c.planner = c.newPlanner()
-	c.noting.holder.Keeper = config.ID
+	c.noting.holder.Keeper, c.noting.holder.Store = config.ID, config.StoreNotes
 	c.state.Store(&state{view: first.View()})
 	c.store.LeadTo(c.LastArchived)
 	return c, nil

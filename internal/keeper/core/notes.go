@@ -57,6 +57,10 @@ func (c *Core) awaitNotes(b *beat, view *ledger.View) (waits bool, rounds int) {
 	if e.GetPhase() != pb.Phase_PHASE_WORK || b.until < e.GetSealAt() || !c.isHeard(view) {
 		return false, 0
 	}
+	if stored := c.config.StoredNotes; len(stored) > 0 && stored[0].GetEpoch() <= e.GetNumber() {
+		n.holder.Restore(view, stored)
+		c.config.StoredNotes = nil
+	}
 	hosts, complete := n.holder.Count(e)
 	if hosts == 0 || !complete {
 		return !complete, 0

@@ -20,10 +20,15 @@ import (
 // mostValid is how many of one host's valid notes are taken for one seal_at. That is room for several machines with one key.
 const mostValid = 16
 
+// mostStored is how many of one host's notes go to the disk for one challenge, so that forgeries cannot fill that.
+const mostStored = 3 * protocol.NotesAKeeper
+
 // Holder has one keeper's notes for the newest challenge. It is safe for concurrent use.
 type Holder struct {
 	// Keeper is the ID of that keeper.
 	Keeper uint64
+	// Store, if set, is given the notes that are new, and must not block.
+	Store func(e *pb.Epoch, now int64, claims []*pb.Claim)
 
 	mu        sync.Mutex
 	challenge []byte
@@ -44,17 +49,33 @@ type held struct {
 	countedFor int64
 	// lastAt is the record time by which all of them had arrived.
 	lastAt int64
+	// stored counts those that have gone to Store.
+	stored int
 }
 
 // Add takes notes that arrived at a record time, and returns how many signatures it has checked. It drops
 // those that are late, or raise no claim. The messages must not be changed afterwards.
 func (h *Holder) Add(view *ledger.View, now int64, claims []*pb.Claim) (checked int) {
+	return h.add(view, now, claims, h.Store)
+}
+
+// Restore takes what a File had at the keeper's start.
+func (h *Holder) Restore(view *ledger.View, arrivals []*pb.Notes) {
+	for _, arrival := range arrivals {
+		h.add(view, arrival.GetSealAt(), protocol.NotedClaims(arrival), nil)
+	}
+}
+
+func (h *Holder) add(view *ledger.View, now int64, claims []*pb.Claim, store func(*pb.Epoch, int64, []*pb.Claim)) (checked int) {
 	sealAt := view.Summary().GetSealAt()
 	if view.Phase() != pb.Phase_PHASE_WORK || now > sealAt { // guard: note-in-time
 		return 0
 	}
 	wanted := slices.DeleteFunc(slices.Clone(claims), func(c *pb.Claim) bool { return !view.WantsNote(h.Keeper, sealAt, c) })
-	contested := h.place(view.Summary(), now, wanted)
+	fresh, contested := h.place(view.Summary(), now, wanted)
+	if store != nil && len(fresh) > 0 {
+		store(view.Summary(), now, fresh)
+	}
 	if len(contested) == 0 {
 		return 0
 	}
@@ -65,44 +86,58 @@ func (h *Holder) Add(view *ledger.View, now int64, claims []*pb.Claim) (checked 
 	return len(contested)
 }
 
-// place holds the notes that find room. It returns the rest, with the unchecked ones that were in their way.
-func (h *Holder) place(e *pb.Epoch, now int64, claims []*pb.Claim) (contested []*pb.Claim) {
+// place holds the notes that find room. It returns those to store, and those that find none with the unchecked ones that were in their way.
+func (h *Holder) place(e *pb.Epoch, now int64, claims []*pb.Claim) (fresh, contested []*pb.Claim) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.isFor(e) && e.GetRevision() > h.revision {
 		h.challenge, h.revision, h.hosts = e.GetChallenge(), e.GetRevision(), map[protocol.Key]*held{}
 	}
 	if !h.isFor(e) {
-		return nil
+		return nil, nil
 	}
 	for _, claim := range claims {
 		key := protocol.Key(claim.GetHost())
-		if h.hosts[key] == nil {
-			h.hosts[key] = new(held)
+		own := h.hosts[key]
+		if own == nil {
+			own = new(held)
+			h.hosts[key] = own
 		}
-		contested = append(contested, h.hosts[key].place(claim, now, e.GetSealAt())...)
+		if !own.wants(claim, e.GetSealAt()) {
+			continue
+		}
+		contested = append(contested, own.place(claim, now)...)
+		own.stored++
+		if own.stored <= mostStored {
+			fresh = append(fresh, claim)
+		}
 	}
 	if len(contested) > 0 {
 		h.arriving++
 	}
-	return contested
+	return fresh, contested
 }
 
 func (h *Holder) isFor(e *pb.Epoch) bool {
 	return h.hosts != nil && bytes.Equal(h.challenge, e.GetChallenge())
 }
 
-func (own *held) place(claim *pb.Claim, now, sealAt int64) (contested []*pb.Claim) {
+// wants reports whether a note is new, and its host has not had too many.
+func (own *held) wants(claim *pb.Claim, sealAt int64) bool {
 	if sealAt > own.countedFor {
 		own.validCount, own.countedFor = 0, sealAt
 	}
-	isCopy := func(other *pb.Claim) bool { return proto.Equal(claim, other) }
-	switch {
-	case own.validCount >= mostValid, slices.ContainsFunc(own.unchecked, isCopy), slices.ContainsFunc(own.valid, isCopy):
-		return nil
-	case len(own.unchecked) < protocol.NotesAKeeper:
+	// The first test is much the quicker.
+	isCopy := func(other *pb.Claim) bool {
+		return bytes.Equal(claim.GetSignature(), other.GetSignature()) && proto.Equal(claim, other)
+	}
+	return own.validCount < mostValid && !slices.ContainsFunc(own.unchecked, isCopy) && !slices.ContainsFunc(own.valid, isCopy)
+}
+
+func (own *held) place(claim *pb.Claim, now int64) (contested []*pb.Claim) {
+	if len(own.unchecked) < protocol.NotesAKeeper {
 		own.unchecked = append(own.unchecked, claim)
-	default:
+	} else {
 		contested, own.unchecked = slices.Concat(own.unchecked, []*pb.Claim{claim}), nil
 	}
 	own.lastAt = max(own.lastAt, now)
