@@ -39,6 +39,8 @@ type Options struct {
 	Hosts, Newcomers int
 	// Measured makes the first weights count as scores, so that a newcomer's weight grows from epoch 1.
 	Measured bool
+	// OnRaft founds it under rules 6.
+	OnRaft bool
 	// From is the last checkpoint of a cluster with the same hosts, if this one is founded from its backup.
 	From *pb.Checkpoint
 	// Configure may change a keeper's settings each time it starts.
@@ -128,6 +130,9 @@ func (c *Cluster) genesis(roster *pb.Roster) (*pb.Checkpoint, error) {
 		genesis, err := ledger.Genesis(params, roster, accounts, 0)
 		if err == nil && c.options.Measured {
 			genesis.TableOrigin = &pb.TableOrigin{Params: params}
+		}
+		if err == nil && c.options.OnRaft {
+			genesis.Version = protocol.Version6
 		}
 		return genesis, err
 	}

@@ -149,6 +149,7 @@ func (b *sharedBackup) check() {
 	}
 	b.confirmed = confirmed
 	b.checkList(view)
+	b.w.checkSalvage()
 }
 
 // checkList lets nothing but an order end the wait for the backup, not even new rules. From rules 7 on, nothing else begins one.

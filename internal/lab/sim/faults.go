@@ -120,9 +120,7 @@ func (w *world) crashInWrite() {
 
 func (w *world) pause() {
 	if p := w.victim(); p != nil {
-		w.note("pause", p.id)
-		p.paused = true
-		w.after(w.span(), p.resume)
+		w.pauseOne(p)
 	}
 }
 

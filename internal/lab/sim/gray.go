@@ -15,7 +15,7 @@ const (
 )
 
 // hangs says until when each part of a machine finishes nothing.
-type hangs struct{ apply, log, proofs time.Duration }
+type hangs struct{ apply, archive, log, proofs time.Duration }
 
 // planGrayFault strikes once, at any moment of an epoch. Until all have caught up, the record may need every keeper.
 func (w *world) planGrayFault() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/legacy/handover"
 	"kestrelgrid.example/assay/internal/legacy/replica"
@@ -23,6 +24,9 @@ func (n *bothNodes) Tick() {
 		n.raft.Tick()
 	}
 	n.votes.Tick()
+	if n.p.impostor != nil {
+		n.p.impostor.Tick()
+	}
 }
 
 func (n *bothNodes) Status() consensus.Status {
@@ -34,6 +38,9 @@ func (n *bothNodes) Status() consensus.Status {
 
 func (n *bothNodes) work(p *process) (work, error) {
 	next, err := n.votes.work(p)
+	if p.impostor != nil {
+		next.messages = p.impostor.messages(p)
+	}
 	if n.raft == nil || err != nil {
 		return next, err
 	}
@@ -45,11 +52,23 @@ func (n *bothNodes) work(p *process) (work, error) {
 }
 
 func (n *bothNodes) persist(log *wal.Log) error {
-	if n.raft != nil && len(n.votes.writes) > 0 {
-		n.stopRaft()
-		defer n.p.w.reach(n.p, logReplaced)
+	if n.raft == nil || len(n.votes.writes) == 0 {
+		return n.node.persist(log)
 	}
-	return n.node.persist(log)
+	n.stopRaft()
+	if err := n.votes.persist(log); err != nil {
+		return err
+	}
+	p := n.p
+	if p.hadLeftRaft {
+		p.w.note("handover once more", p.id)
+	}
+	if p.hadLeftRaft && n.votes.Standing() > engine.Restarted {
+		p.w.fail("P5", "keeper %d has lost a disk on which it had left Raft, and is sure of its votes", p.id)
+	}
+	p.hadLeftRaft = true
+	p.w.reach(p, logReplaced)
+	return nil
 }
 
 // stopRaft drops all that Raft has under way.
@@ -69,7 +88,11 @@ func (n *bothNodes) stopRaft() {
 }
 
 func (n *bothNodes) decode(from, to uint64, data []byte) (func(), error) {
-	if !replica.IsMessage(data) {
+	switch {
+	case replica.IsMessage(data):
+	case n.p.impostor != nil:
+		return n.p.impostor.decode(from, to, data)
+	default:
 		return n.votes.decode(from, to, data)
 	}
 	m, err := replica.DecodeMessage(from, to, data)
@@ -99,21 +122,4 @@ func (p *process) hasElectedSince(term uint64) bool {
 		term = firstTermOnVotes
 	}
 	return p.node.Status().Term != term
-}
-
-// handoverStep is how far one keeper has come.
-type handoverStep int
-
-const (
-	endApplied handoverStep = iota
-	endStored
-	logReplaced
-	handoverSteps
-)
-
-// reach lets a fault strike a keeper that has just taken a step, before it has told anybody.
-func (w *world) reach(p *process, step handoverStep) {
-	if w.onHandover != nil && !w.calm {
-		w.onHandover(p, step)
-	}
 }

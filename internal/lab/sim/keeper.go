@@ -44,6 +44,8 @@ type keeper struct {
 	damage       damage
 	// lostProofs lasts from damage until the keeper has its proofs again, and everDamaged for good.
 	lostProofs, everDamaged bool
+	// hadLeftRaft is set once it has, whatever becomes of that disk.
+	hadLeftRaft bool
 	// failing is set while the disk is meant to give errors.
 	failing bool
 	syncMax time.Duration
@@ -123,11 +125,15 @@ func (p *process) open() error {
 	config := replica.NodeConfig{
 		ID: p.id, Members: slices.Compact(members), Keys: replicatest.Keys(p.id), Log: p.log, ProofsStalled: p.proofs.Stalled, Logger: p.logger(),
 		LaterVoters: p.laterVoters, Attestations: p.attestations, Ended: p.core.HasLeftRaft,
-		Clock: func() (int64, int64) { return w.trueMs() + w.fastMs + p.skewMs, (w.now - p.started).Milliseconds() },
+		Clock: p.clock,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], w.rand.Uint64())
 	p.node, err = p.newNode(config)
 	return err
+}
+
+func (p *process) clock() (wallMs, monoMs int64) {
+	return p.w.trueMs() + p.w.fastMs + p.skewMs, (p.w.now - p.started).Milliseconds()
 }
 
 func (k *keeper) logger() *slog.Logger {

@@ -34,6 +34,9 @@ type process struct {
 	unreadyUntil int64
 	wasReady     bool
 
+	// impostor is set while it feigns a handover.
+	impostor *impostor
+
 	paused bool
 	held   []func() // what became due during the pause
 
@@ -137,6 +140,8 @@ func (p *process) apply() {
 	for _, apply := range batches {
 		if err := apply(); err != nil {
 			p.halt(err)
+		}
+		if p.process != p {
 			return
 		}
 	}
@@ -148,8 +153,12 @@ func (p *process) apply() {
 }
 
 func (p *process) archiveSettled() {
+	if wait := p.hungUntil.archive - p.w.now; wait > 0 {
+		p.later(wait, p.archiveSettled)
+		return
+	}
 	p.archiving = false
-	for p.core.Unarchived() > 0 {
+	for p.process == p && p.core.Unarchived() > 0 {
 		if _, err := p.core.Archive(p); err != nil {
 			p.halt(err)
 			return
@@ -172,7 +181,7 @@ func (p *process) step() {
 	if p.wasReady = p.wasReady || now.Ready(); !p.wasReady {
 		p.unreadyUntil = p.w.auditor.ledger.View().Now()
 	}
-	if !now.Recovering {
+	if lacksVotes := p.hadLeftRaft && !handover.IsDone(p.log); !now.Recovering && !lacksVotes {
 		p.damage = intact
 	}
 	if p.lostProofs && !p.core.RefillingProofs() {

@@ -25,12 +25,12 @@ const (
 type rollout struct {
 	// pending lasts until the rules change, and ordered while the last order that was carried out is for that.
 	pending, ordered bool
-	// never is set for a network that must begin under the newest rules.
-	never bool
+	// never is set for a network that must begin under the newest rules, and always for one that must not.
+	never, always bool
 }
 
 func (w *world) planRollout() {
-	if w.rollout.never || !w.chance(rolloutSchedules) {
+	if w.rollout.never || !w.rollout.always && !w.chance(rolloutSchedules) {
 		return
 	}
 	w.genesis.Version, w.rollout.pending = earlierRules, true

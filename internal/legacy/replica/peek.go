@@ -19,7 +19,8 @@ func Peek(log *wal.Log) (*consensus.Peeked, error) {
 	last, _ := log.LastIndex()
 	lastTerm, _ := log.Term(last)
 	state, err := StateOf(log.SnapshotData())
-	p := &consensus.Peeked{State: state, Commit: hard.GetCommit(), LastIndex: last, LastTerm: lastTerm, Closer: log}
+	p := &consensus.Peeked{State: state, Commit: hard.GetCommit(), LastIndex: last, IsRafts: true, Closer: log}
+	p.Rank = func() (consensus.Rank, error) { return consensus.Rank{Term: lastTerm, Index: last}, nil }
 	p.Entries = func(from, to uint64) iter.Seq2[Entry, error] { return Entries(log, from, to) }
 	// An entry of that very term is its leader's, and so are all before it.
 	p.CommitKnowing = func(term, commit uint64) uint64 {

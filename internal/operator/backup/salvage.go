@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -17,15 +16,9 @@ import (
 // last confirmed orders may be here. So may entries that were never committed, which is why a tail is replayed but not stored.
 type tail struct {
 	piece
-	// term and index are those of the disk's last entry.
-	term, index uint64
+	rank consensus.Rank
 	// vouched is set once the operator has said where it ends.
 	vouched bool
-}
-
-// outranks is Raft's rule for elections. Among a majority of disks, the one that outranks the others has every committed entry.
-func (t tail) outranks(other tail) bool {
-	return cmp.Or(cmp.Compare(t.term, other.term), cmp.Compare(t.index, other.index)) > 0
 }
 
 // Salvage adds what a keeper's data folder has beyond the backup, for Books. The keeper may be behind, and may lack proofs.
@@ -47,7 +40,7 @@ func (b *Backup) Salvage(ctx context.Context, data string, keepOpenings uint64) 
 	if err != nil {
 		return err
 	}
-	if found.outranks(b.tail) {
+	if found.rank.Above(b.tail.rank) {
 		b.tail = found
 	}
 	keeper, err := setup.KeeperOf(data)
@@ -95,12 +88,11 @@ func (u update) readTail(ctx context.Context) (tail, error) {
 	if err != nil && !isDamage(err) {
 		return tail{}, err
 	}
-	log, peeked, err := u.from.openLog(u.Genesis)
+	log, peeked, err := u.openLog(func(p *consensus.Peeked) uint64 { return p.LastIndex })
 	if err != nil {
 		return tail{}, err
 	}
 	defer peeked.Close()
-	log.End = peeked.LastIndex
 	err = u.log.checkPassesThrough(log, end)
 	if errors.Is(err, errBackupAhead) || epochs.IsForeign(err) {
 		return tail{}, nil
@@ -108,7 +100,11 @@ func (u update) readTail(ctx context.Context) (tail, error) {
 	if err != nil {
 		return tail{}, err
 	}
-	found := tail{piece: piece{after: end}, term: peeked.LastTerm, index: peeked.LastIndex}
+	rank, err := peeked.Rank()
+	if err != nil {
+		return tail{}, err
+	}
+	found := tail{piece: piece{after: end}, rank: rank}
 	for entry, err := range log.Entries(end.index+1, log.End) {
 		if err != nil {
 			return tail{}, err

@@ -59,9 +59,9 @@ func (b *Backup) openSource(data string) (*source, error) {
 	return s, nil
 }
 
-// openLog returns the committed part of the keeper's log as it is now.
-func (s *source) openLog(genesis *pb.Checkpoint) (backups.Log, *consensus.Peeked, error) {
-	folder, err := disk.OS(filepath.Join(s.data, setup.LogFolder))
+// openLog returns the keeper's log as it is now, up to the entry that end chooses.
+func (u update) openLog(end func(*consensus.Peeked) uint64) (backups.Log, *consensus.Peeked, error) {
+	folder, err := disk.OS(filepath.Join(u.from.data, setup.LogFolder))
 	if err != nil {
 		return backups.Log{}, nil, err
 	}
@@ -69,11 +69,15 @@ func (s *source) openLog(genesis *pb.Checkpoint) (backups.Log, *consensus.Peeked
 	if err != nil {
 		return backups.Log{}, nil, err
 	}
-	log := backups.Log{Start: genesis, End: peeked.Commit, Entries: peeked.Entries}
+	log := backups.Log{Start: u.Genesis, End: end(peeked), Entries: peeked.Entries}
 	if len(peeked.State) > 0 {
-		if log.Start, err = core.DecodeSnapshot(peeked.State); err != nil {
-			return log, nil, errors.Join(err, peeked.Close())
-		}
+		log.Start, err = core.DecodeSnapshot(peeked.State)
+	}
+	if err == nil && peeked.IsRafts {
+		log.End, err = endOnRaft(u.Network, log)
+	}
+	if err != nil {
+		return log, nil, errors.Join(err, peeked.Close())
 	}
 	return log, peeked, nil
 }

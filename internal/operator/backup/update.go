@@ -113,12 +113,11 @@ func (u update) addLog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	log, peeked, err := u.from.openLog(u.Genesis)
+	log, peeked, err := u.openLog(func(p *consensus.Peeked) uint64 { return p.CommitKnowing(u.Witness.GetTerm(), u.Witness.GetCommit()) })
 	if err != nil {
 		return err
 	}
 	defer peeked.Close()
-	log.End = peeked.CommitKnowing(u.Witness.GetTerm(), u.Witness.GetCommit())
 	reached, err := u.log.Append(ctx, last, log)
 	// A keeper that runs may have archived another epoch since this update began.
 	if err != nil && !errors.Is(err, errBackupAhead) && !errors.Is(err, errLacksEpochs) {

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"io"
+	"os"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/support/parallel"
+	"kestrelgrid.example/assay/protocol"
+)
+
+func TestFaultsAtEachStepOfTheHandover(t *testing.T) {
+	if earlierRules != protocol.Version6 {
+		t.Skip("a planted release has no rollout from Raft")
+	}
+	first, count, trace := *firstSeed, *schedules/3, io.Writer(nil)
+	if *replay >= 0 {
+		first, count, trace = uint64(*replay), 1, os.Stdout
+	}
+	total := tally{counts: map[string]int{}}
+	parallel.Runs(int(count), 1, func(from, to int) {
+		for seed := first + uint64(from); seed < first+uint64(to) && !(t.Failed() && *stopAfter == 1); seed++ {
+			w := newWorld(seed, trace)
+			w.size, w.rollout.always = []uint64{3, 5, 1, 5, 4, 6, 3, 5, 2, 7}[seed%10], true
+			result, err := w.play(phase, (*world).planHandover)
+			if err != nil {
+				t.Errorf("seed %d: %v\n%s", seed, err, keep(result))
+			}
+			total.add(result, err)
+		}
+	})
+	for _, kind := range []string{
+		"handover at the end of its own log", "handover by snapshot", "handover of an empty disk", "handover once more",
+		"crash in the handover", "feigned handover", "sleep through the handover", "new rules while keepers change",
+	} {
+		t.Log(total.counts[kind], kind)
+		if total.counts[kind] == 0 && *schedules >= 100 && *replay < 0 && !t.Failed() {
+			t.Errorf("no schedule had any %s", kind)
+		}
+	}
+}
