@@ -81,6 +81,7 @@ func (n *Node) takeBeat(from *link, b *Beat) {
 		from.hitchTick = n.ticks
 	}
 	n.pace.Take(from.id, b.Pace, b.Time, mono)
+	n.hearTerm(from)
 	n.time.DropIfJumped(from.id, b.Time)
 	if first := n.time.Take(from.id, b.Time, n.isSoleSource(from)); first {
 		n.sendBeat(from) // so that clocks can be read before the first view begins
@@ -114,6 +115,16 @@ func (n *Node) takeBeat(from *link, b *Beat) {
 	n.resendOffers(from, earlier)
 	if b.Resigns && from.id == n.viewLeader() {
 		n.judgeLeader()
+	}
+}
+
+// hearTerm lets a keeper that is generations behind follow the others' count of record time, so that it has that when it begins to serve.
+func (n *Node) hearTerm(from *link) {
+	term := func(l *link) uint64 { return l.beat.Generation*viewsAGeneration + l.beat.View }
+	for _, l := range n.links {
+		if l != from {
+			n.heardTerm = max(n.heardTerm, min(term(from), term(l)))
+		}
 	}
 }
 

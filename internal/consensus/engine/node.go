@@ -118,6 +118,8 @@ type Node struct {
 	reads     reads
 
 	succession succession
+	// heardTerm is the latest that two other keepers have said they are in.
+	heardTerm uint64
 	// trustedStamp is set once the node has raised its ceiling to a certified stamp.
 	trustedStamp bool
 }
@@ -148,7 +150,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 }
 
 func (n *Node) timeRecord() recordtime.Record {
-	return recordtime.Record{Voters: n.roster(), Stamp: n.chain.last().Stamp, Term: n.term(), Leader: n.viewLeader()}
+	return recordtime.Record{Voters: n.roster(), Stamp: n.chain.last().Stamp, Term: n.term(), Leader: n.viewLeader(), HeardTerm: n.heardTerm}
 }
 
 // Now is the best estimate of record time, in Unix milliseconds.

@@ -52,7 +52,7 @@ func rankOf(log *wal.Log, s *voting.State) (consensus.Rank, error) {
 		at = NewItem(e.Kind, e.Data).Link(e.Stamp, e.EndsBlock).After(at)
 		return true
 	})
-	if at == lock.Point || at.Index > lock.Index { // guard: rank-by-held-lock
+	if at == lock.Point || at.Index > lock.Index {
 		rank.LockView, rank.LockIndex = lock.View, lock.Index
 	}
 	return rank, err

@@ -36,6 +36,8 @@ type Record struct {
 	Stamp int64
 	// Term rises from leader to leader, and Leader is zero if none is known.
 	Term, Leader uint64
+	// HeardTerm is one that a sound keeper has reached. It may be later, while this one catches up.
+	HeardTerm uint64
 }
 
 func (r Record) majority() int { return len(r.Voters)/2 + 1 }

@@ -54,7 +54,7 @@ func (t *Time) followCount(from uint64, b Beat, monoMs int64) {
 	if better := b.Count.Term > own.Term || b.Count.Term == own.Term && own.Term != 0 && from == r.Leader; !better || !prompt {
 		return
 	}
-	if b.Count.Term > r.Term || b.Count.Ms > own.Ms && b.Count.Ms > t.CeilingMs()+MaxClockErrorMs { // guard: count-is-possible
+	if b.Count.Term > max(r.Term, r.HeardTerm) || b.Count.Ms > own.Ms && b.Count.Ms > t.CeilingMs()+MaxClockErrorMs { // guard: count-is-possible
 		return
 	}
 	l.Term, l.advised = b.Count.Term, b.Count.Ahead

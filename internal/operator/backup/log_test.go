@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup"
@@ -168,7 +169,7 @@ func FuzzPiece(f *testing.F) {
 func TestOfTwoSurvivorsTailsTheOneOfTheLaterTermIsReplayed(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	m := newMarket(t)
+	m := foundMarket(t, keepertest.Options{OnRaft: true})
 	m.settle(1)
 	get(m.AsOperator().Transfer(t.Context(), "in doubt", []weights.Amount{{Name: "host-1", Amount: 7}}, operator.Debit))
 	index := m.Answer(1).GetBookedIndex()

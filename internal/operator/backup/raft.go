@@ -28,7 +28,7 @@ func endOnRaft(network *pb.Network, log backups.Log) (uint64, error) {
 		if _, err := replay(replayed, entry); err != nil {
 			return 0, err
 		}
-		if replayed.View().Rules() >= protocol.Version7 { // guard: back-up-no-void-entry
+		if replayed.View().Rules() >= protocol.Version7 {
 			return entry.Index, nil
 		}
 	}

@@ -24,14 +24,20 @@ type market struct {
 	data string
 }
 
-func newMarket(t *testing.T) *market {
-	m := &market{t: t}
-	m.Cluster = keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) {
+func newMarket(t *testing.T) *market { return foundMarket(t, keepertest.Options{}) }
+
+func foundMarket(t *testing.T, options keepertest.Options) *market {
+	m, configure := &market{t: t}, options.Configure
+	options.Configure = func(id uint64, config *keeper.Config) {
 		if m.data == "" {
 			m.data = filepath.Join(filepath.Dir(string(config.Keys)), "data")
 		}
 		config.Data = get(disk.OS(m.data))
-	}})
+		if configure != nil {
+			configure(id, config)
+		}
+	}
+	m.Cluster = keepertest.New(t, options)
 	return m
 }
 

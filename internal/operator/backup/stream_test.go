@@ -42,7 +42,8 @@ func (m *market) streamTo(location, data string) *Stream {
 
 // logOf returns the committed log in a stopped keeper's folder.
 func (m *market) logOf(data string) backups.Log {
-	log, peeked, err := (&source{data: data}).openLog(m.Genesis)
+	u := update{Backup: &Backup{Network: m.Network, Genesis: m.Genesis}, from: &source{data: data}}
+	log, peeked, err := u.openLog(func(p *consensus.Peeked) uint64 { return p.Commit })
 	get(0, err)
 	m.t.Cleanup(func() { get(0, peeked.Close()) })
 	return log
