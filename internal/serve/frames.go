@@ -118,6 +118,9 @@ func (f *framedConnection) readFrame() bool {
 	cancel := f.find(h.Call)
 	if h.Kind == frames.Call {
 		f.readWithin(readTimeout)
+		if h.Call == frames.Unanswered && h.Path == api.NodeServicePostNoteProcedure {
+			return f.readNote(h)
+		}
 		return cancel == nil && f.readCall(h) == nil
 	}
 	f.client.Charge(messageWork)

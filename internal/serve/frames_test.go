@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -231,4 +232,20 @@ func TestCallsThatNeverWaitAreAnsweredInOrderBesideOneThatDoes(t *testing.T) {
 		}
 	}
 	f.until("only the poll counts", func() bool { return f.memory.Used() == callBytes })
+}
+
+func (node) PostNote(ctx context.Context, _ *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
+	Recognize(ctx, admit.Key{2})
+	return new(pb.PostNoteResponse), nil
+}
+
+func TestANoteThatWantsNoAnswerIsTakenThoughTheServerHasNoRoom(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	conn := f.dialFrames()
+	f.memory.Resize(0)
+	get(conn.Write(slices.Concat(header(frames.Call, frames.Unanswered, api.NodeServicePostNoteProcedure, 0), header(frames.Ping, 0, "", 0))))
+	if first := get((&frames.Reader{From: conn}).Next()); first.Kind != frames.Alive || f.KnownKeys() != 1 {
+		t.Errorf("the server sent %+v, and took %d notes", first, f.KnownKeys())
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/wire/frames"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -45,6 +46,7 @@ func (d *NoteDoor) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.Pos
 	}
 	if c := callOf(ctx); c != nil && !c.connection.uncheckedNotes.Allow() {
 		key := protocol.SigningKey(claim.GetHost(), claim.GetSigner())
+		Charge(ctx, SignatureWork)
 		if err := protocol.CheckSignature(key, protocol.ClaimHash(d.Network, claim), claim.GetSignature()); err != nil {
 			return nil, err
 		}
@@ -77,6 +79,27 @@ func (d *NoteDoor) flush() {
 	if len(batch) > 0 {
 		d.Pass(batch)
 	}
+}
+
+// readNote takes a note that wants no answer, and reports whether the connection can go on. The connection's own room
+// is enough for it, so it takes no lock but the door's, and no full pool of memory turns it away.
+func (f *framedConnection) readNote(h frames.Header) bool {
+	if h.Size > claims.MaxBody {
+		return false
+	}
+	body, err := f.reader.Body(h)
+	defer body.Release()
+	request := new(pb.PostNoteRequest)
+	if err != nil || (binaryCodec{}).Unmarshal(body.Bytes, request) != nil {
+		return false
+	}
+	f.client.Charge(messageWork)
+	ctx := context.WithValue(f.open, callKey{}, &call{server: f.server, limits: claims, connection: f.connection, source: f.source})
+	_ = f.server.run(h.Path, func() error { // the metrics count a refusal
+		_, err := f.server.config.Node.PostNote(ctx, request)
+		return err
+	})
+	return true
 }
 
 func newNoteLimiter() *rate.Limiter {

@@ -30,12 +30,15 @@ type Holder struct {
 	// Store, if set, is given the notes that are new, and must not block.
 	Store func(e *pb.Epoch, now int64, claims []*pb.Claim)
 
+	// sorting is taken before mu.
+	sorting sync.Mutex
+
 	mu        sync.Mutex
 	challenge []byte
 	// revision is that of the first View with the challenge.
 	revision uint64
 	hosts    map[protocol.Key]*held
-	// arriving counts the calls of Add that are checking signatures.
+	// arriving counts the calls of Add whose notes came in time, and are not all in their places yet.
 	arriving int
 }
 
@@ -71,19 +74,42 @@ func (h *Holder) add(view *ledger.View, now int64, claims []*pb.Claim, store fun
 	if view.Phase() != pb.Phase_PHASE_WORK || now > sealAt { // guard: note-in-time
 		return 0
 	}
-	wanted := slices.DeleteFunc(slices.Clone(claims), func(c *pb.Claim) bool { return !view.WantsNote(h.Keeper, sealAt, c) })
-	fresh, contested := h.place(view.Summary(), now, wanted)
-	if store != nil && len(fresh) > 0 {
-		store(view.Summary(), now, fresh)
+	h.countArriving(1)
+	defer h.countArriving(-1)
+	contested := h.sortIn(view, now, claims, store)
+	if len(contested) > 0 {
+		h.check(view, contested)
 	}
-	if len(contested) == 0 {
-		return 0
-	}
-	h.check(view, contested)
+	return len(contested)
+}
+
+func (h *Holder) countArriving(change int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.arriving--
-	return len(contested)
+	h.arriving += change
+}
+
+// sortIn holds the notes that are new and wanted, and returns those that must be checked at once.
+// One batch at a time does so, which leaves the other cores free to note when the next ones arrive.
+func (h *Holder) sortIn(view *ledger.View, now int64, claims []*pb.Claim, store func(*pb.Epoch, int64, []*pb.Claim)) (contested []*pb.Claim) {
+	h.sorting.Lock()
+	defer h.sorting.Unlock()
+	e := view.Summary()
+	wanted := slices.DeleteFunc(h.withoutCopies(e, claims), func(c *pb.Claim) bool { return !view.WantsNote(h.Keeper, e.GetSealAt(), c) })
+	fresh, contested := h.place(e, now, wanted)
+	if store != nil && len(fresh) > 0 {
+		store(e, now, fresh)
+	}
+	return contested
+}
+
+// withoutCopies returns a new list. Each note comes by both of its host's paths.
+func (h *Holder) withoutCopies(e *pb.Epoch, claims []*pb.Claim) []*pb.Claim {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(claims), func(c *pb.Claim) bool {
+		return h.isFor(e) && len(c.GetHost()) == len(protocol.Key{}) && h.hosts[protocol.Key(c.GetHost())].has(c)
+	})
 }
 
 // place holds the notes that find room. It returns those to store, and those that find none with the unchecked ones that were in their way.
@@ -112,9 +138,6 @@ func (h *Holder) place(e *pb.Epoch, now int64, claims []*pb.Claim) (fresh, conte
 			fresh = append(fresh, claim)
 		}
 	}
-	if len(contested) > 0 {
-		h.arriving++
-	}
 	return fresh, contested
 }
 
@@ -127,11 +150,15 @@ func (own *held) wants(claim *pb.Claim, sealAt int64) bool {
 	if sealAt > own.countedFor {
 		own.validCount, own.countedFor = 0, sealAt
 	}
-	// The first test is much the quicker.
+	return own.validCount < mostValid && !own.has(claim)
+}
+
+// has reports whether a host, which may have no notes, has this very one.
+func (own *held) has(claim *pb.Claim) bool {
 	isCopy := func(other *pb.Claim) bool {
-		return bytes.Equal(claim.GetSignature(), other.GetSignature()) && proto.Equal(claim, other)
+		return bytes.Equal(claim.GetSignature(), other.GetSignature()) && proto.Equal(claim, other) // the first is much the quicker
 	}
-	return own.validCount < mostValid && !slices.ContainsFunc(own.unchecked, isCopy) && !slices.ContainsFunc(own.valid, isCopy)
+	return own != nil && (slices.ContainsFunc(own.unchecked, isCopy) || slices.ContainsFunc(own.valid, isCopy))
 }
 
 func (own *held) place(claim *pb.Claim, now int64) (contested []*pb.Claim) {

@@ -81,6 +81,16 @@ func (c *Client) Call(ctx context.Context, procedure string, request, response p
 	}
 }
 
+// Tell sends a note, for which the server writes no answer. It fails only if the connection has.
+func (c *Client) Tell(procedure string, request proto.Message) error {
+	frame, err := Encode(Call, Unanswered, procedure, request)
+	if err != nil {
+		return err
+	}
+	c.send(frame)
+	return c.Err()
+}
+
 // begin sends a request, and returns its call's number.
 func (c *Client) begin(ctx context.Context, procedure string, request proto.Message, w waiter) (call uint32, _ error) {
 	if err := ctx.Err(); err != nil {

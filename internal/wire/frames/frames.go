@@ -36,6 +36,9 @@ const (
 	Part
 )
 
+// Unanswered is the number of a note's call that wants no answer.
+const Unanswered = 0
+
 const (
 	// A frame starts with its kind, the length of its path, its call's number and the length of its body.
 	pathLengthAt, callAt, sizeAt, headerSize = 1, 2, 6, 10

@@ -131,7 +131,7 @@ func (c *connection) passCalls() {
 		switch {
 		case !isPost(h.Path, body) || !stall.Stalled(c.dir, DropPosts):
 			_, _ = c.relay.Write(frames.Wrap(h.Kind, h.Call, h.Path, body).Bytes)
-		case h.Path == api.NodeServicePostNoteProcedure:
+		case h.Path == api.NodeServicePostNoteProcedure && h.Call != frames.Unanswered:
 			_, _ = c.client.Write(frames.Signal(frames.Answer, h.Call).Bytes)
 		}
 	})
