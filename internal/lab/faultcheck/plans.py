@@ -10,7 +10,7 @@ from time import sleep
 
 from faults import copy_disk, disk_full, disk_hung, disk_replaced, power_cut
 from faults import clocks_off, dropped, end, killed, log_blocked, paused, throttled
-from rig import HOST_MACHINES, KEEPERS, RELAYS, Command, Node, Rig, run
+from rig import HOST_MACHINES, KEEPERS, PATIENCE_S, RELAYS, Command, Node, Rig, run
 
 Plan = Callable[[Rig, Path], None]
 VOUCH_TRIES = 3
@@ -320,6 +320,60 @@ def members(rig: Rig, _: Path) -> None:
         rig.await_health()
 
 
+def six(rig: Rig, _: Path) -> None:
+    """Five keepers grow to six, which then meet all that the manual says six bear, and each of its repairs."""
+
+    def join(*change: str) -> None:
+        with rig.same_operator_key():
+            rig.keepers[rig.invite(*change)].start(rig.build)
+            rig.await_health()
+
+    rig.reach("validation", 0)
+    join("add")
+    rig.reach("validation", 0)
+    leader, neighbour, *_others = rig.leader_first()
+    with power_cut(rig, [leader, neighbour]):  # a site
+        rig.reach("work", 1)
+    rig.await_health()
+    rig.reach("validation", 0)
+    join("replace", str(leaving := rig.leader))
+    retire(rig, leaving)
+    rig.reach("validation", 0.5)
+    lose_disks(rig, *rig.leader_first()[:2])
+
+    # Four commit alone and die. Two return without those entries, to the two that never had them.
+    a, b, c, d, e, f = rig.leader_first()
+    copies = copy_disk(rig, c), copy_disk(rig, d)
+    rig.reach("validation", 0)
+    with ExitStack() as down:
+        with dropped(rig, [e, f], [a, b, c, d]):
+            sleep(3)
+            down.enter_context(killed(rig, [rig.keepers[a], rig.keepers[b]]))
+            with disk_replaced(rig, c, copies[0]), disk_replaced(rig, d, copies[1]):
+                pass
+        with rig.without_quorum():
+            sleep(8)
+    rig.await_health()
+
+    rig.reach("validation", 2)
+    a, b, *returning = rig.leader_first()
+    with power_cut(rig, [a, b]):
+        with power_cut(rig, returning):
+            pass
+        with rig.without_quorum():
+            sleep(6)
+        for k in returning:
+            vouch(rig, k)
+        rig.reach("work", 1)
+    rig.await_health()
+
+    rig.reach("validation", 0)
+    with rig.same_operator_key():
+        rig.change_keepers("remove", "--wait", f"{PATIENCE_S}s", str(leaving := rig.leader))
+        retire(rig, leaving)
+    join("add")
+
+
 def mixed(rig: Rig, _: Path) -> None:
     """Rounds of five overlapping faults, drawn from the seed. At most one disk is old or empty at a time."""
     until, draw = time.time() + 200, rig.draw
@@ -378,7 +432,7 @@ def upgrade(phase: str, delay: float, stop: signal.Signals) -> Plan:
 
 PLANS: dict[str, Plan] = {
     plan.__name__: plan
-    for plan in (calm, peaks, relays, processes, elections, network, disks, repairs, outages, clocks, members, mixed)
+    for plan in (calm, peaks, relays, processes, elections, network, disks, repairs, outages, clocks, members, six, mixed)
 }
 PLANS["upgrade-in-work"] = upgrade("work", 8, signal.SIGKILL)
 PLANS["upgrade-at-seal"] = upgrade("validation", 0, signal.SIGKILL)

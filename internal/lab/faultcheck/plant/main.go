@@ -48,7 +48,7 @@ var bugs = map[string][]bt.Mutation{
 	"no-fee-line":        {bt.Rewrite("fee-line", "", "total -= p.GetFee()")},
 	"no-fsync":           {bt.Rewrite("sync-segment", "$attempt($sync)", "$attempt(func() error { return nil })")},
 	"stale-reads":        {bt.Before("quorum-read", "if $1.Err() == nil { return nil }")},
-	"trusts-old-disk":    {bt.Rewrite("distrust-restarted-disk", "$standing = $restarted", "$0 + 1")},
+	"trusts-old-disk":    {bt.Rewrite("unsure-after-start", "$standing = $restarted", "$0 + 1")},
 	"unsynced-proofs":    {bt.Drop("sync-proofs")},
 	// Keepers find sample 0 wrong if its right output starts with a byte under 8.
 	"wrong-ruling": {bt.Rewrite("find-wrong-samples", "$wrong := $differ($right, $opened, $samples)",
