@@ -49,7 +49,7 @@ type Options struct {
 	// It is off because TLS does that already, and the further key exchange costs the keeper 0.05 to 0.08 ms an opening.
 	// Turn it on behind a proxy that ends TLS. journal/relays.md has the costs.
 	SealOpenings bool
-	// DebitKeepers is how many keepers must have a debit before PostOrder returns. The default is protocol.DebitKeepers: four of five.
+	// DebitKeepers is how many keepers must have a debit before PostOrder returns. The default is protocol.DebitKeepers: four of six.
 	// Lower it to pay while more keepers are down. A leader that signs two histories could then have the same funds paid twice.
 	DebitKeepers int
 	// Unconfirmed is told if a look-up, a hold or a release rests on one keeper's word, since no other could be reached.

@@ -33,7 +33,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The open epoch is over a minute behind its timetable."}
-      # These four keep their last value while no keeper is ready, so that an election ends no alert.
+      # These four keep their last value while no keeper is ready, so that a change of leader ends no alert.
       - record: assay:unbacked_weight_ratio
         expr: >-
           max(assay_keeper_unbacked_weight_ratio and assay_keeper_ready == 1)

@@ -12,7 +12,7 @@ import { readKey } from "./key.js";
 
 const USAGE = "usage: credit.js [--network FILE] [--operator-key FILE] --id ID HOST_KEY_IN_HEX AMOUNT";
 const PATIENCE_MS = 60_000;
-/** How many keepers must have the order. For a debit, which a bank then pays, make it four of five. */
+/** How many keepers must have the order. For a debit, which a bank then pays, make it four of six. */
 const KEEPERS = 2;
 
 await run(async () => {
