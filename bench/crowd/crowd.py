@@ -12,6 +12,7 @@ The last line has the figures. The exit code is that of `assay check`, or 2 if t
 import argparse
 import json
 import os
+import re
 import shlex
 import shutil
 import signal
@@ -21,6 +22,7 @@ import sys
 import tempfile
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -159,6 +161,7 @@ class Run:
         swarms = self.start_hosts()
         self.ends["connect"] = time.time()
         self.profiler.start()
+        calls_before = self.relays_counts("requests_total")
         subprocess.run(shlex.split(self.script["release"]), check=True, stdout=subprocess.DEVNULL)
         epoch = self.await_epoch(lambda e: e.get("seal"))
         work_at, seal_at, sealed_at = (int(epoch[name]) / 1000 for name in ("workAt", "sealAt", "sealedAt"))
@@ -168,11 +171,13 @@ class Run:
         observer.wait()
         self.ends["archive and read-back"] = time.time()
         self.sampler.stop()
+        self.show_traffic(calls_before)
         for swarm in swarms:
             swarm.terminate()  # each then writes the rest of its history
         for swarm in swarms:
             swarm.wait()
         self.stop()
+        show_warnings()
         checked = subprocess.run([self.args.assay, "check", "net/history", "--json"], stdout=subprocess.PIPE, check=False)
         Path("report.json").write_bytes(checked.stdout)
         return self.summarize(json.loads(checked.stdout), sealed_at - seal_at) or checked.returncode
@@ -222,14 +227,33 @@ class Run:
         used["calls"] = self.relays_calls() - calls
         return {key: 60 * value / seconds for key, value in used.items()}
 
-    def relays_calls(self) -> float:
-        lines = b"".join(self.get(address, "/metrics") for address in self.addresses[RELAY]).splitlines()
-        return sum(float(line.split()[-1]) for line in lines if line.startswith(b"assay_relay_requests_total"))
+    def relays_counts(self, metric: str) -> Counter[str]:
+        """Return a counter of the relays, summed by its first label."""
+        counts: Counter[str] = Counter()
+        for address in self.addresses[RELAY]:
+            for label, value in re.findall(rf'^assay_relay_{metric}{{\w+="(.*?)".* (\S+)$', self.get(address, "/metrics").decode(), re.MULTILINE):
+                counts[label] += int(float(value))
+        return counts
+
+    def relays_calls(self) -> int:
+        return self.relays_counts("requests_total").total()
+
+    def show_traffic(self, calls_before: Counter[str]) -> None:
+        """Print what relays were asked in the epoch, and what they sent to keepers. A resent opening shows as over 1."""
+        for title, counts in (("calls", self.relays_counts("requests_total") - calls_before), ("questions", self.relays_counts("questions_total"))):
+            print(f"{title} a host:", *(f"{name}={count / self.args.hosts:.2f}" for name, count in counts.most_common() if count > self.args.hosts / 100))
 
     def stop(self) -> None:
         for process in self.processes:
             process.kill()
             process.wait()
+
+
+def show_warnings() -> None:
+    """Print the commonest warnings of all programs. An accusation is one."""
+    logs = "".join(log.read_text() for log in Path().glob("*.log"))
+    warnings = Counter(re.findall(r'level=(?:WARN|ERROR) msg="([^"]{,50})', logs))
+    print("warnings:", *(f"{count} x {text};" for text, count in warnings.most_common(3)))
 
 
 def await_first_lines(processes: list[subprocess.Popen[bytes]]) -> None:
