@@ -57,7 +57,7 @@ func TestNoCallEndsOnOneKeepersRefusal(t *testing.T) {
 	notTheClients := []string{"Ask", "Follow", "Forward", "PassNotes", "StreamBulletins", "ReadClocks", "FollowSigner", "SignClock", "Introduce", "Generate", "Install"}
 	for name, taken := range words {
 		// TestOneFaultyKeeperCostsItsHostNoPay has the refusals that a host checks.
-		if taken == checkedLater || slices.Contains(notTheClients, name) {
+		if taken == byItsCaller && name != "PostOrder" && name != "ListAccounts" || slices.Contains(notTheClients, name) {
 			continue
 		}
 		for _, reason := range []pb.Reason{pb.Reason_REASON_DRIFTED, pb.Reason_REASON_OVERLOADED} {

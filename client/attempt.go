@@ -80,7 +80,7 @@ func (a *attempt) end() {
 
 // report tells Options.Observe of a response or an error, and notes whose a refusal is.
 func (a *attempt) report(response proto.Message, err error) {
-	if isKeepersRefusal(err) {
+	if err == nil || isKeepersRefusal(err) {
 		speakers.Note(a.ctx, a.endpoint.keeper())
 	}
 	if err != nil {

@@ -12,12 +12,7 @@ import (
 
 // Books returns the network's totals at the end of an epoch, or so far in the open one, which 0 stands for. Two keepers have given the same.
 func (c *Client) Books(ctx context.Context, epoch uint64) (*pb.Books, error) {
-	c.leaveSilent(ctx)
-	// The network file may list keepers that have gone.
-	if _, err := c.GetStatus(ctx, new(pb.GetStatusRequest)); err != nil {
-		return nil, err
-	}
-	agreed, err := confirm(ctx, c, (*Client).ListFigures, &pb.ListFiguresRequest{Epochs: []uint64{epoch}}, func(answer *pb.ListFiguresResponse) string {
+	agreed, err := confirmGist(ctx, c, (*Client).ListFigures, &pb.ListFiguresRequest{Epochs: []uint64{epoch}}, func(answer *pb.ListFiguresResponse) string {
 		books := answer.GetFigures()[0].GetBooks()
 		if !books.GetSettled() {
 			books = &pb.Books{Epoch: books.GetEpoch(), Totals: books.GetTotals()} // its stamp moves with each entry

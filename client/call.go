@@ -2,43 +2,12 @@ package client
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/hedge"
 )
-
-// callUnary is call for a request that is answered at once, and whose answer needs no further step.
-func callUnary[Q, R proto.Message](ctx context.Context, c *Client, request Q, method func(envelope.Caller, context.Context, Q) (R, error)) (R, error) {
-	return call(ctx, c, request, 0, func(ctx context.Context, e *endpoint) (R, error) { return method(e.unary(), ctx, dated(ctx, request)) })
-}
-
-// call returns an answer on the word of as many keepers as the table of words asks for.
-func call[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
-	send func(context.Context, *endpoint) (R, error)) (R, error) {
-	if c.namesKeeper() || callerConfirms(request) {
-		return callOne(ctx, c, request, waitMs, send)
-	}
-	ask := func(ctx context.Context, keeper *Client) (R, error) {
-		return callOne(ctx, keeper, request, waitMs, send)
-	}
-	if !c.needsSecondKeeper(request) {
-		if isSeconded(request) {
-			return seconded(ctx, c, ask)
-		}
-		a := appeal[R]{ask: ask}
-		if words[callOf(request)] != proven {
-			a.shownAfter = heldFor(waitMs) + loneWait
-		}
-		return a.decide(ctx, c)
-	}
-	// A repeated post is answered from the keeper's own record. If the first answer was false, it is also carried out.
-	_, agreed := wholeAnswers(ask, !strings.HasPrefix(callOf(request), "Post")).afterOne(ctx, c)
-	return agreed.answer, agreed.err
-}
 
 // callOne sends a request until an endpoint answers. Each may hold it for waitMs before it is late.
 // Send may run for several endpoints at once. It checks the answer too: one for which it returns an error that is no refusal wins no race.

@@ -21,22 +21,17 @@ func (t *tally[T]) hasSpoken(k *pb.Keeper) bool {
 }
 
 // askThroughCarrier begins, once, to ask the keepers that have not spoken through one that has.
-func (t *tally[T]) askThroughCarrier(ctx context.Context, c *Client, keepers []*pb.Keeper) {
-	at := slices.IndexFunc(keepers, t.hasSpoken)
+func (t *tally[T]) askThroughCarrier(ctx context.Context, keepers []*pb.Keeper) {
+	c, at := t.client, slices.IndexFunc(keepers, t.hasSpoken)
 	if t.hasCarrier || at < 0 || c.fileOnly || c.cluster.members.Load().relayed() {
 		return
 	}
 	t.hasCarrier = true
 	carrier := c.atOwnEndpoint(ctx, keepers[at], true)
-	through := func(k *pb.Keeper) *Client {
+	for _, k := range slices.DeleteFunc(slices.Clone(keepers), t.hasSpoken) {
 		carried := *carrier
 		carried.named = k.GetId()
-		return &carried
-	}
-	for _, k := range keepers {
-		if !t.hasSpoken(k) {
-			t.begin(ctx, k, through)
-		}
+		t.keepAsking(ctx, func() *Client { return &carried })
 	}
 }
 

@@ -55,7 +55,7 @@ type pair struct{ earlier, later uint64 }
 func (t *tally[T]) align(ctx context.Context, o opinion[T]) {
 	for keeper, opinions := range t.heard {
 		at := slices.IndexFunc(opinions, opinion[T].isDated)
-		if keeper == o.keeper || at < 0 {
+		if !o.isDated() || o.keeper == 0 || keeper == o.keeper || at < 0 {
 			continue
 		}
 		earlier, later := opinions[at], o
@@ -68,7 +68,11 @@ func (t *tally[T]) align(ctx context.Context, o opinion[T]) {
 		}
 		t.aligning[p] = true
 		t.askers.Go(func() {
-			again := t.hear(asOf(ctx, later.date.GetIndex()), earlier.keeper, earlier.way)
+			way := earlier.way
+			if !way.namesKeeper() {
+				way = t.client.Via(earlier.keeper)
+			}
+			again := t.hear(asOf(ctx, later.date.GetIndex()), way)
 			select {
 			case t.alignments <- alignment[T]{p, later, again.isLike(later) && again.hasNumbersOf(later)}:
 			case <-ctx.Done():

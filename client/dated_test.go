@@ -13,7 +13,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -320,7 +319,7 @@ func TestBesideKeepersOfVersion5ABusyLookUpShowsNoLie(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOneKeeperLowersTheCountsOfAWaryWatch(t *testing.T) {
+func TestOneKeeperLowersNoCountOfAWaryWatch(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		c, liar, sound := liarFirst(t)
 		claims := func(count uint32) proto.Message {
@@ -333,7 +332,9 @@ func TestKnownIssueOneKeeperLowersTheCountsOfAWaryWatch(t *testing.T) {
 		sound[2].stop()
 		sound[3].stop()
 		got := must[*pb.WatchResponse](t)(c.Wary().Watch(t.Context(), new(pb.WatchRequest))).GetEpoch().GetCounts().GetClaims()
-		knownbug.Want(t, got == 900, "two sound keepers count 900 claims, and the client has %d", got)
+		if got != 900 {
+			t.Errorf("two sound keepers count 900 claims, and the client has %d", got)
+		}
 	})
 }
 

@@ -190,7 +190,7 @@ func (f *follower) checkPlace(ctx context.Context) {
 		}
 		return false, err
 	}
-	denied, err := agreement[bool]{ask: denies, gist: strconv.FormatBool}.reach(ctx, f.client)
+	denied, err := confirm(ctx, f.client, denies, need[bool]{gist: strconv.FormatBool})
 	if err == nil && denied {
 		f.stop(pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the cursor is of another network or history: this feed has no item %d in epoch %d",
 			request.GetFrom().GetIndex(), request.GetFrom().GetEpoch()))

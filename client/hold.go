@@ -15,17 +15,13 @@ import (
 
 // GetSettingsForHold is GetSettings for a caller that signs nothing but a hold or a release.
 func (c *Client) GetSettingsForHold(ctx context.Context) (*pb.GetSettingsResponse, error) {
-	r := new(pb.GetSettingsRequest)
-	settings := wholeAnswers(func(ctx context.Context, keeper *Client) (*pb.GetSettingsResponse, error) {
-		return callOne(ctx, keeper, r, 0, c.settingsSender(r))
-	}, true)
-	settings.lone = func(ctx context.Context, keeper uint64, said *pb.GetSettingsResponse) bool {
-		return c.nobodyDenies(ctx, keeper, func(s *pb.GetStatusResponse) bool {
-			return s.GetApplied() >= said.GetIndex() && s.GetEpoch().GetNumber() >= said.GetEpoch().GetNumber()
+	type answer = *pb.GetSettingsResponse
+	alone := func(ctx context.Context, said opinion[answer]) bool {
+		return said.err == nil && c.nobodyDenies(ctx, said.keeper, func(s *pb.GetStatusResponse) bool {
+			return s.GetApplied() >= said.answer.GetIndex() && s.GetEpoch().GetNumber() >= said.answer.GetEpoch().GetNumber()
 		})
 	}
-	_, agreed := settings.afterOne(ctx, c)
-	return agreed.answer, agreed.err
+	return confirm(ctx, c, asking((*Client).GetSettings, new(pb.GetSettingsRequest)), need[answer]{alone: alone})
 }
 
 // onlyHolds reports whether an order consists of a hold or a release, and nothing else.

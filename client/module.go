@@ -174,15 +174,18 @@ func (c *Client) fetchQuickly(ctx context.Context, e *endpoint, kind string, lim
 // fetchPart adds a module's next part. No part can be checked by itself, so none is hedged: the quickest liar would win.
 func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error {
 	r := d.nextPart(kind)
-	var source *endpoint
-	answer, err := appeal[*pb.GetModuleResponse]{ask: func(ctx context.Context, c *Client) (*pb.GetModuleResponse, error) {
-		return callBy(ctx, c, new(deadline), func(e *endpoint) (*pb.GetModuleResponse, error) {
-			source = e
-			return callForPart(ctx, c, e, r)
+	type part struct {
+		*pb.GetModuleResponse
+		source *endpoint
+	}
+	got, err := confirm(ctx, c, func(ctx context.Context, c *Client) (part, error) {
+		return callBy(ctx, c, new(deadline), func(e *endpoint) (part, error) {
+			answer, err := callForPart(ctx, c, e, r)
+			return part{answer, e}, err
 		})
-	}}.decide(ctx, c)
+	}, need[part]{proven: isAny[part]})
 	if err == nil {
-		d.add(answer, source)
+		d.add(got.GetModuleResponse, got.source)
 	}
 	return err
 }

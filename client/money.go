@@ -22,28 +22,32 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 	if c.namesKeeper() { // guard: one-keepers-word
 		return c.postOrder(ctx, r)
 	}
-	// A repeat is answered from the keeper's own record. If the first answer was false, it also carries the order out.
-	repeats := agreement[*pb.PostOrderResponse]{
-		ask:  repeater(r),
-		gist: func(answer *pb.PostOrderResponse) string { return fmt.Sprint(answer.GetShort()) },
-	}
+	type answer = *pb.PostOrderResponse
+	n := need[answer]{isPost: true, gist: func(a answer) string { return fmt.Sprint(a.GetShort()) }}
 	if debits(r.GetOrder()) {
-		repeats.needs = c.debitKeepers // guard: debit-keepers
+		n.keepers = c.debitKeepers // guard: debit-keepers
 	}
 	if onlyHolds(r.GetOrder()) {
-		repeats.lone = func(ctx context.Context, keeper uint64, _ *pb.PostOrderResponse) bool {
-			return c.nobodyDenies(ctx, keeper, func(s *pb.GetStatusResponse) bool { return s.GetEpoch().GetHoldEpoch() == r.GetOrder().GetHoldEpoch() })
+		holds := func(s *pb.GetStatusResponse) bool { return s.GetEpoch().GetHoldEpoch() == r.GetOrder().GetHoldEpoch() }
+		n.alone = func(ctx context.Context, said opinion[answer]) bool { return said.err == nil && c.nobodyDenies(ctx, said.keeper, holds) }
+	}
+	var first opinion[answer]
+	repeat := repeater(r)
+	agreed, err := confirm(ctx, c, func(ctx context.Context, keeper *Client) (answer, error) {
+		if keeper != c {
+			return repeat(ctx, keeper)
 		}
-	}
-	first, agreed := repeats.afterOne(ctx, c)
+		first.answer, first.err = c.postOrder(ctx, r)
+		return first.answer, first.err
+	}, n)
 	switch {
-	case agreed.err == nil:
-		return &pb.PostOrderResponse{Repeated: first.answer.GetRepeated(), Short: agreed.answer.GetShort()}, nil
-	case pb.ReasonOf(agreed.err) == pb.Reason_REASON_CONFLICT && isKeepersRefusal(first.err) && first.err.Error() != agreed.err.Error():
+	case err == nil:
+		return &pb.PostOrderResponse{Repeated: first.answer.GetRepeated(), Short: agreed.GetShort()}, nil
+	case pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT && isKeepersRefusal(first.err) && first.err.Error() != err.Error():
 		// A repeat may only be told that the order is void. Callers act on the reason, so that stays the agreed one.
-		return nil, fmt.Errorf("%s\n%w", first.err.Error(), agreed.err)
+		return nil, fmt.Errorf("%s\n%w", first.err.Error(), err)
 	}
-	return nil, agreed.err
+	return nil, err
 }
 
 func debits(o *pb.Order) bool {
@@ -55,13 +59,8 @@ func (c *Client) CheckDebitKeepers(ctx context.Context, order *pb.Order) error {
 	if !debits(order) {
 		return nil
 	}
-	_, err := agreement[*pb.GetSettingsResponse]{
-		ask: func(ctx context.Context, keeper *Client) (*pb.GetSettingsResponse, error) {
-			return keeper.GetSettings(ctx, new(pb.GetSettingsRequest))
-		},
-		gist:  func(*pb.GetSettingsResponse) string { return "" },
-		needs: c.debitKeepers,
-	}.reach(ctx, c)
+	n := need[*pb.GetSettingsResponse]{gist: anyGist[*pb.GetSettingsResponse], keepers: c.debitKeepers}
+	_, err := confirm(ctx, c, asking((*Client).GetSettings, new(pb.GetSettingsRequest)), n)
 	return err
 }
 
@@ -83,25 +82,26 @@ func repeater(r *pb.PostOrderRequest) func(context.Context, *Client) (*pb.PostOr
 	}
 }
 
+// confirmGist makes a look-up until two keepers give answers with the same gist.
+func confirmGist[Q, R any](ctx context.Context, c *Client, lookUp func(*Client, context.Context, Q) (R, error), request Q, gist func(R) string) (R, error) {
+	return confirm(ctx, c, asking(lookUp, request), need[R]{gist: gist})
+}
+
 // Identify is GetAccounts for a caller that will send funds to the keys. Two keepers have given the same keys and names.
 func (c *Client) Identify(ctx context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
-	return confirm(ctx, c, (*Client).GetAccounts, r, func(answer *pb.GetAccountsResponse) string {
+	return confirmGist(ctx, c, (*Client).GetAccounts, r, func(answer *pb.GetAccountsResponse) string {
 		return gistOf(answer.GetAccounts(), func(*pb.Account) uint64 { return 0 })
 	})
 }
 
 // ConfirmAccount is GetAccount for a caller that judges an order by the account. Two keepers have given the same one.
 func (c *Client) ConfirmAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
-	return confirm(ctx, c, (*Client).GetAccount, r, func(answer *pb.GetAccountResponse) string { return answer.GetAccount().String() })
+	return confirmGist(ctx, c, (*Client).GetAccount, r, func(answer *pb.GetAccountResponse) string { return answer.GetAccount().String() })
 }
 
 // agreedAccounts returns a list in which two keepers have given the same payees and amounts.
 func (c *Client) agreedAccounts(ctx context.Context, which *pb.ListAccountsRequest, amount func(*pb.Account) uint64) (*pb.ListAccountsResponse, error) {
-	// The network file may list servers that have gone.
-	if _, err := c.GetSettings(ctx, new(pb.GetSettingsRequest)); err != nil {
-		return nil, err
-	}
-	return confirm(ctx, c, (*Client).listAccountsOfOneEpoch, which, func(answer *pb.ListAccountsResponse) string {
+	return confirmGist(ctx, c, (*Client).listAccountsOfOneEpoch, which, func(answer *pb.ListAccountsResponse) string {
 		return fmt.Sprint(answer.GetPayoutDelayMs(), answer.GetBooks().GetTotals(), gistOf(answer.GetAccounts(), amount))
 	})
 }
@@ -113,7 +113,7 @@ func (c *Client) AccountsWithoutAddress(ctx context.Context) ([]*pb.Account, err
 			return a.GetPayee().GetAddress() != "" || len(a.GetOwner()) > 0 || protocol.Owed(a) == 0
 		})
 	}
-	all, err := confirm(ctx, c, (*Client).listAccountsOfOneEpoch, &pb.ListAccountsRequest{All: true}, func(all *pb.ListAccountsResponse) string {
+	all, err := confirmGist(ctx, c, (*Client).listAccountsOfOneEpoch, &pb.ListAccountsRequest{All: true}, func(all *pb.ListAccountsResponse) string {
 		return gistOf(waiting(all), func(a *pb.Account) uint64 { return a.GetPayee().GetWithdrawal() })
 	})
 	return waiting(all), err

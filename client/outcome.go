@@ -7,7 +7,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// outcome returns one keeper's opinion, which enough others share. It is firm unless its moving numbers lag behind all of theirs.
+// outcome returns one keeper's opinion, which enough of some others share. It is firm unless its moving numbers lag behind all of theirs.
 func (t *tally[T]) outcome(keepers []*pb.Keeper) (agreed opinion[T], found, firm bool) {
 	for _, a := range t.aligned {
 		if protocol.FindKeeper(keepers, a.earlier) != nil && protocol.FindKeeper(keepers, a.later) != nil {
@@ -52,16 +52,24 @@ func (t *tally[T]) weigh(o opinion[T], keepers []*pb.Keeper) (lag float64, share
 	return lagBehind(o.moving, theirs)
 }
 
-// hasNoThird reports whether all keepers have been heard, and no more than two have spoken.
-func (t *tally[T]) hasNoThird() bool {
-	speakers := 0
-	for _, opinions := range t.heard {
-		if len(opinions) == 0 {
-			return false
-		}
-		if slices.ContainsFunc(opinions, opinion[T].counts) {
-			speakers++
-		}
+func (t *tally[T]) needed(keepers int, refusal error) int {
+	if t.keepers == nil || refusal != nil {
+		return min(secondOpinion, keepers)
 	}
-	return speakers <= secondOpinion
+	return min(t.keepers(keepers), keepers)
 }
+
+// hasNoThird reports whether all of some keepers have been heard, and no more than two have spoken.
+func (t *tally[T]) hasNoThird(keepers []*pb.Keeper) bool {
+	isUnheard := func(k *pb.Keeper) bool { return len(t.heard[k.GetId()]) == 0 }
+	return !slices.ContainsFunc(keepers, isUnheard) && len(t.speakers()) <= secondOpinion
+}
+
+func (o opinion[T]) isLike(other opinion[T]) bool {
+	if !o.counts() || !other.counts() || (o.err == nil) != (other.err == nil) {
+		return false
+	}
+	return o.gist == other.gist || o.err == nil && isStartOf(o.answer, other.answer)
+}
+
+func (o opinion[T]) hasNumbersOf(other opinion[T]) bool { return slices.Equal(o.moving, other.moving) }

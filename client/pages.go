@@ -86,13 +86,11 @@ func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest)
 	if which.GetAll() {
 		return c.agreedAccounts(ctx, which, protocol.Total)
 	}
-	list := func(ctx context.Context, keeper *Client) (*pb.ListAccountsResponse, error) {
-		return keeper.listAccountsOfOneEpoch(ctx, which)
+	var n need[*pb.ListAccountsResponse]
+	if !c.wary {
+		n.alone = ifReachable[*pb.ListAccountsResponse](c)
 	}
-	if c.wary {
-		return wholeAnswers(list, true).reach(ctx, c)
-	}
-	return seconded(ctx, c, list)
+	return confirm(ctx, c, asking((*Client).listAccountsOfOneEpoch, which), n)
 }
 
 // listAccountsOfOneEpoch starts again if an epoch is settled meanwhile.

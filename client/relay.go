@@ -163,25 +163,3 @@ func (r *route) moveIfOnTime(from, to *endpoint, limit time.Duration, due time.T
 		r.moveIfPrompt(from, to, limit)
 	}
 }
-
-// pollFacts hands take each answer to a question for the facts from a cursor on, which take must move, and the keepers that gave it.
-func (c *Client) pollFacts(ctx context.Context, e *endpoint, cursor *uint64, take func(*endpoint, *pb.StreamFactsResponse, *factSender) error) error {
-	for ; e.relay; e = c.route.current() {
-		request := &pb.StreamFactsRequest{Cursor: *cursor}
-		asking, heard := speakers.With(ctx)
-		response, err := callHedged(asking, c, new(deadline), e, request, envelope.FactsWait, func(ctx context.Context, _ *endpoint) (*pb.StreamFactsResponse, error) {
-			return envelope.Caller(askKeeper).NextFacts(ctx, request)
-		})
-		if err != nil {
-			for _, keeper := range heard.Keepers() {
-				speakers.Note(ctx, keeper)
-			}
-			return err
-		}
-		c.route.noteAnswer(e)
-		if err := take(e, response, &factSender{keepers: heard.Keepers()}); err != nil {
-			return err
-		}
-	}
-	return e.unavailable(errLeft)
-}

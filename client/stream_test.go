@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -129,7 +128,7 @@ func TestAFarReaderKeepsUpWithFactsThatTrickleIn(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneKeeperSlowsAStreamOfFacts(t *testing.T) {
+func TestOneKeeperSlowsNoStreamOfFacts(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		const facts = 10
 		c, slow, sound := liarFirst(t)
@@ -143,7 +142,8 @@ func TestKnownIssueOneKeeperSlowsAStreamOfFacts(t *testing.T) {
 				break
 			}
 		}
-		late := time.Since(made)
-		knownbug.Want(t, late < time.Minute, "a fact that four keepers have comes %v late, in virtual time", late)
+		if late := time.Since(made); late >= time.Minute {
+			t.Errorf("a fact that four keepers have comes %v late, in virtual time", late)
+		}
 	})
 }

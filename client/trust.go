@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/wire/envelope"
 )
 
 // word says whose word a call takes for its answer.
@@ -12,22 +15,18 @@ type word int
 const (
 	// Two keepers must give the same answer. That also holds for a call that the table lacks.
 	twoKeepers word = iota
-	// The call's own method has several keepers confirm the whole of which it is a part: an order, or a list in pages.
-	severalKeepers
+	// The caller confirms the whole of which it is a part: an order, a list in pages, or a [HostSession]'s calls.
+	byItsCaller
 	// It is two keepers' word for a [Client.Wary] client, which is what signs or stores anything. Any other only shows it, and takes one's.
 	twoKeepersIfWary
 	// Two keepers must give the same answer, unless only one can be reached.
 	twoIfReachable
 	// The same, but a [Client.Wary] client insists on two.
 	twoIfReachableOrWary
-	// One keeper's word is enough, since nothing of the answer is signed, stored or paid.
+	// One keeper's answer is enough, since it is about that keeper, or nothing of it is signed, stored or paid.
 	oneKeeper
-	// A host acts on one keeper's word at once, and has others check it in time to mend the harm.
-	checkedLater
 	// The answer is checked by a signature or a hash.
 	proven
-	// The answer is about the very server that was asked, and counts only for that one.
-	itsOwn
 )
 
 // words says whose word each call of the schema takes. docs/security.md has the same table for readers.
@@ -37,10 +36,10 @@ var words = map[string]word{
 	"PostInstruction": twoKeepers,
 	"PostEnrolment":   twoKeepers,
 
-	"PostOrder":    severalKeepers,
-	"ListAccounts": severalKeepers,
+	"PostOrder":    byItsCaller,
+	"ListAccounts": byItsCaller,
 
-	"Watch": twoKeepersIfWary, // a host checks it later
+	"Watch": twoKeepersIfWary,
 
 	"GetEpoch":    twoIfReachableOrWary,
 	"GetAccount":  twoIfReachableOrWary,
@@ -55,14 +54,14 @@ var words = map[string]word{
 	"ListFigures":   twoIfReachable,
 	"ListOrders":    twoIfReachable,
 
-	"StreamFacts": oneKeeper,
+	"StreamFacts": twoIfReachable,
 	"GetProgress": oneKeeper, // it only orders a validator's queue
 
-	"PostClaim":   checkedLater,
-	"PostOpening": checkedLater,
-	"PostBallot":  checkedLater,
-	"GetBriefs":   checkedLater,
-	"PostNote":    checkedLater, // by the seal
+	"PostClaim":   byItsCaller,
+	"PostOpening": byItsCaller,
+	"PostBallot":  byItsCaller,
+	"GetBriefs":   byItsCaller,
+	"PostNote":    byItsCaller, // by the seal
 
 	"GetModule":       proven,
 	"Export":          proven,
@@ -84,13 +83,13 @@ var words = map[string]word{
 	"FollowSigner":    proven,
 	"SignClock":       proven,
 
-	"GetStatus":      itsOwn,
-	"GetCertificate": itsOwn,
-	"Renew":          itsOwn,
-	"Vouch":          itsOwn,
-	"Introduce":      itsOwn,
-	"Generate":       itsOwn,
-	"Install":        itsOwn,
+	"GetStatus":      oneKeeper,
+	"GetCertificate": oneKeeper,
+	"Renew":          oneKeeper,
+	"Vouch":          oneKeeper,
+	"Introduce":      oneKeeper,
+	"Generate":       oneKeeper,
+	"Install":        oneKeeper,
 }
 
 // Wary returns a client whose look-ups of epochs, accounts and hosts two keepers must confirm. Use it for whatever is then signed, stored or paid.
@@ -106,19 +105,27 @@ func callOf(request proto.Message) string {
 	return strings.TrimSuffix(string(request.ProtoReflect().Descriptor().Name()), "Request")
 }
 
-// needsSecondKeeper reports whether a call must be confirmed before it returns.
-func (c *Client) needsSecondKeeper(request proto.Message) bool {
-	taken := words[callOf(request)]
-	return taken == twoKeepers || c.wary && (taken == twoKeepersIfWary || taken == twoIfReachableOrWary)
+// callUnary is call for a request that is answered at once, and whose answer needs no further step.
+func callUnary[Q, R proto.Message](ctx context.Context, c *Client, request Q, method func(envelope.Caller, context.Context, Q) (R, error)) (R, error) {
+	return call(ctx, c, request, 0, func(ctx context.Context, e *endpoint) (R, error) { return method(e.unary(), ctx, dated(ctx, request)) })
 }
 
-// isSeconded reports whether a call that needs no second keeper still goes to one.
-func isSeconded(request proto.Message) bool {
-	taken := words[callOf(request)]
-	return taken == twoIfReachable || taken == twoIfReachableOrWary
-}
-
-// callerConfirms reports whether even a refusal is left to the caller to confirm: to a host, or to [Client.PostOrder].
-func callerConfirms(request proto.Message) bool {
-	return words[callOf(request)] == checkedLater || callOf(request) == "PostOrder"
+// call returns an answer on the word of as many keepers as the table of words asks for.
+func call[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
+	send func(context.Context, *endpoint) (R, error)) (R, error) {
+	ask := func(ctx context.Context, keeper *Client) (R, error) { return callOne(ctx, keeper, request, waitMs, send) }
+	name := callOf(request)
+	if words[name] == byItsCaller || ctx.Value(confirming{}) != nil {
+		return ask(ctx, c)
+	}
+	n := need[R]{isPost: strings.HasPrefix(name, "Post"), held: heldFor(waitMs)}
+	switch word := words[name]; {
+	case word == proven:
+		n.proven = isAny
+	case word == oneKeeper, word == twoKeepersIfWary && !c.wary:
+		n.proven, n.alone = isAny, ifReachable[R](c)
+	case word == twoIfReachable, word == twoIfReachableOrWary && !c.wary:
+		n.alone = ifReachable[R](c)
+	}
+	return confirm(ctx, c, ask, n)
 }

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
@@ -386,27 +388,44 @@ func TestOneFaultyKeeperConfirmsNoOrderAsTheOthersCarrier(t *testing.T) {
 }
 
 func TestKeepersThatHangLeaveNoLookUpToOneKeepersWord(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		c, liar, others := liarFirst(t)
-		liar.says(&pb.GetEpochResponse{Epoch: &pb.Epoch{Number: 9}})
-		for i, m := range others {
-			m.says(&pb.GetEpochResponse{Epoch: &pb.Epoch{Number: 1}})
-			m.paused.Store(i < 2)
+	testmode.Full(t)
+	t.Parallel()
+	// The client's choices have every order of one liar, two keepers that hang and two sound ones.
+	const keepers = 5
+	for liar := range keepers {
+		for hung := range uint(1 << keepers) {
+			if bits.OnesCount(hung) == 2 && hung&(1<<liar) == 0 {
+				t.Run(fmt.Sprintf("liar %d, hung %05b", liar, hung), func(t *testing.T) {
+					virtual(t, func(t *testing.T) { lookUpBesideHungKeepers(t, liar, hung) })
+				})
+			}
 		}
-		var warnings int
-		c.options.Unconfirmed = func(uint64) { warnings++ }
-		ctx, cancel := context.WithTimeout(t.Context(), loneWait/2)
-		defer cancel()
-		if got, err := c.GetEpoch(ctx, new(pb.GetEpochRequest)); got.GetEpoch().GetNumber() != 1 || warnings > 0 {
-			t.Errorf("with two keepers hung, the client has %v after %d warnings (%v)", got, warnings, err)
-		}
-		for _, m := range others {
-			m.paused.Store(true)
-		}
-		if got, err := c.GetEpoch(t.Context(), new(pb.GetEpochRequest)); got.GetEpoch().GetNumber() != 9 || warnings != 1 {
-			t.Errorf("with four keepers hung, the client has %v after %d warnings (%v)", got, warnings, err)
-		}
-	})
+	}
+}
+
+func lookUpBesideHungKeepers(t *testing.T, liar int, hung uint) {
+	network, mocks := startMocks(t, 5)
+	c, preferred := newClient(t, network, mocks, Options{})
+	for i, m := range preferred {
+		m.says(&pb.GetEpochResponse{Epoch: &pb.Epoch{Number: 1}})
+		m.delay.Store(1e6)
+		m.paused.Store(hung&(1<<i) != 0)
+	}
+	preferred[liar].says(&pb.GetEpochResponse{Epoch: &pb.Epoch{Number: 9}})
+	preferred[liar].delay.Store(0)
+	var warnings int
+	c.options.Unconfirmed = func(uint64) { warnings++ }
+	ctx, cancel := context.WithTimeout(t.Context(), loneWait/2)
+	defer cancel()
+	if got, err := c.GetEpoch(ctx, new(pb.GetEpochRequest)); got.GetEpoch().GetNumber() != 1 || warnings > 0 {
+		t.Errorf("with two keepers hung, the client has %v after %d warnings (%v)", got, warnings, err)
+	}
+	for i, m := range preferred {
+		m.paused.Store(i != liar)
+	}
+	if got, err := c.GetEpoch(t.Context(), new(pb.GetEpochRequest)); got.GetEpoch().GetNumber() != 9 || warnings != 1 {
+		t.Errorf("with four keepers hung, the client has %v after %d warnings (%v)", got, warnings, err)
+	}
 }
 
 func TestTheOnlyKeeperThatAnswersIsBelievedThoughItIsTheLastChoice(t *testing.T) {

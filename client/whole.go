@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"crypto/sha256"
 
 	"google.golang.org/protobuf/proto"
@@ -37,14 +36,9 @@ var moving = fieldSet{
 	"assay.v1.Usage.rows":                true,
 }
 
-// wholeAnswers returns the agreement on every field of an answer.
-func wholeAnswers[T proto.Message](ask func(context.Context, *Client) (T, error), lookUp bool) agreement[T] {
-	return agreement[T]{ask: ask, split: splitMoving[T], lookUp: lookUp}
-}
-
 // splitMoving hashes all of an answer but its moving numbers, which it lists. Answers with the same hash have equally many.
-func splitMoving[T proto.Message](answer T) (steady string, numbers []uint64) {
-	rest := proto.CloneOf(answer)
+func splitMoving(answer proto.Message) (steady string, numbers []uint64) {
+	rest := proto.Clone(answer)
 	numbers = takeMoving(nil, rest.ProtoReflect())
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(rest) // it has just been decoded
 	sum := sha256.Sum256(encoded)

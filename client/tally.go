@@ -1,0 +1,271 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/wire/speakers"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+const (
+	// keptOpinions is how many of a keeper's answers to a look-up can be matched. Keepers that are unequally far never read at one moment.
+	keptOpinions = 3
+	// leastRounds is how often a keeper that answers is asked, however short the client's patience. That is for outages, and a busy record is none.
+	leastRounds = 2 * keptOpinions
+	// The pause before a keeper is asked again doubles from firstRound to longestRound.
+	firstRound, longestRound = 250 * time.Millisecond, time.Second
+)
+
+// tally is one call of confirm that goes on to further keepers.
+type tally[T any] struct {
+	need[T]
+	client *Client
+	ask    question[T]
+
+	// heard has the latest opinions of each keeper, newest first. Of the askers, asking may still give another.
+	heard    map[uint64][]opinion[T]
+	opinions chan opinion[T]
+	askers   sync.WaitGroup
+	asking   int
+	// turns counts the opinions of keepers that were not named. named has the keepers that are, and is nil until all are asked.
+	turns      int
+	named      map[uint64]bool
+	hasCarrier bool
+	// aligning has the pairs whose alignment is under way, and aligned those that gave the same answer.
+	aligning   map[pair]bool
+	alignments chan alignment[T]
+	aligned    []alignment[T]
+}
+
+// decide goes on from the first opinion, if there is one.
+func (t *tally[T]) decide(ctx context.Context, news opinion[T]) opinion[T] {
+	c := t.client
+	if err := c.confirmRoster(ctx); err != nil {
+		return opinion[T]{err: err}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer t.askers.Wait() // the caller may then change its request
+	defer cancel()
+	t.heard, t.opinions = map[uint64][]opinion[T]{}, make(chan opinion[T])
+	t.aligning, t.alignments = map[pair]bool{}, make(chan alignment[T])
+	if t.twoAtOnce {
+		t.askOneBut(ctx, []uint64{c.route.current().keeper()})
+		t.begin(ctx, func() opinion[T] { return t.hear(ctx, c) })
+	}
+	// The timer first ends the turns, and then the wait for all.
+	var timer <-chan time.Time
+	slack, isLate, isOver := time.Duration(c.signed.hosts())*crowdWait, c.fileOnly, false
+	for {
+		changed, listed := c.cluster.onChange.Wait(), c.witnesses()
+		t.note(news)
+		if timer == nil && news.way != nil && news.counts() {
+			slack += max(news.took-t.held, 0)
+			timer = time.After(secondWait + slack)
+		}
+		agreed, found, firm := t.outcome(listed)
+		if t.isProven(news) {
+			return news
+		}
+		if found && (firm || isOver || t.hasNoThird(listed)) {
+			return agreed
+		}
+		t.align(ctx, news)
+		idle := t.asking == 0 && len(t.aligning) == 0
+		// If the keepers that were asked in turn have all failed, no other is up.
+		if isOver || idle && (t.named != nil || !news.counts()) {
+			if only, taken := t.loneWord(ctx); taken {
+				return only
+			}
+		}
+		switch {
+		case ctx.Err() != nil:
+			return opinion[T]{err: ctx.Err()}
+		case t.named == nil && idle && !isLate && t.keepers == nil && news.counts() && t.turns < min(mostInTurn, len(listed)):
+			t.askOneBut(ctx, slices.Collect(maps.Keys(t.heard)))
+		case t.named == nil && (idle || isLate):
+			t.named, timer = map[uint64]bool{}, time.After(loneWait+slack+t.held)
+		case idle && found:
+			return agreed
+		case idle:
+			return opinion[T]{err: c.explainWitnesses(t.tooFew(len(listed)))}
+		case isOver || t.isShort(listed):
+			t.askThroughCarrier(ctx, listed)
+		}
+		t.askAll(ctx, listed)
+		news, isOver = opinion[T]{}, false
+		if t.asking == 0 && len(t.aligning) == 0 {
+			continue
+		}
+		select {
+		case news = <-t.opinions:
+			if news.last {
+				t.asking--
+			}
+		case outcome := <-t.alignments:
+			t.noteAlignment(outcome)
+		case <-changed:
+		case <-timer:
+			isLate, isOver, timer = true, t.named != nil, time.After(loneWait)
+		case <-ctx.Done():
+		}
+	}
+}
+
+// hear asks once.
+func (t *tally[T]) hear(ctx context.Context, way *Client) opinion[T] {
+	ctx, heard := speakers.With(ctx)
+	start := time.Now()
+	answer, err := t.ask(ctx, way)
+	o := opinion[T]{way: way, err: err, took: time.Since(start), last: true}
+	if by := heard.Keepers(); len(by) == 1 {
+		o.keeper = by[0]
+	} else if way.namesKeeper() && !way.isCarried() {
+		o.keeper = cmp.Or(way.named, way.only)
+	}
+	o.answer, o.date = undated(answer)
+	switch {
+	case err != nil:
+		o.gist = pb.ReasonOf(err).String()
+	case t.gist != nil:
+		o.gist = t.gist(o.answer)
+	case t.proven == nil:
+		o.gist, o.moving = splitMoving(any(o.answer).(proto.Message))
+	}
+	return o
+}
+
+func (t *tally[T]) isProven(o opinion[T]) bool {
+	return o.way != nil && o.err == nil && t.proven != nil && t.proven(o.answer)
+}
+
+// begin starts an asker, which gives the opinions of next until one is its last.
+func (t *tally[T]) begin(ctx context.Context, next func() opinion[T]) {
+	t.asking++
+	t.askers.Go(func() {
+		for o := next(); ; o = next() {
+			select {
+			case t.opinions <- o:
+			case <-ctx.Done():
+				return
+			}
+			if o.last {
+				return
+			}
+		}
+	})
+}
+
+// askOneBut asks whichever keeper can be reached, other than some.
+func (t *tally[T]) askOneBut(ctx context.Context, keepers []uint64) {
+	t.begin(ctx, func() opinion[T] {
+		others, done := t.client.without(keepers)
+		defer done()
+		return t.hear(ctx, others)
+	})
+}
+
+// askAll begins to ask by name those of some keepers that are not asked so yet, once it is time to.
+func (t *tally[T]) askAll(ctx context.Context, keepers []*pb.Keeper) {
+	for _, k := range keepers {
+		if t.named == nil || t.named[k.GetId()] {
+			continue
+		}
+		t.named[k.GetId()] = true
+		if !t.hasTaken(k.GetId()) {
+			t.keepAsking(ctx, func() *Client { return t.client.witness(k) })
+		}
+	}
+}
+
+// hasTaken reports whether a keeper has accepted a post, which is its last word.
+func (t *tally[T]) hasTaken(keeper uint64) bool {
+	return t.isPost && len(t.heard[keeper]) > 0 && t.heard[keeper][0].err == nil
+}
+
+// keepAsking asks one keeper until ctx ends, or the client's patience does.
+func (t *tally[T]) keepAsking(ctx context.Context, way func() *Client) {
+	patience := t.client.options.Patience
+	if t.alone != nil {
+		patience = max(patience, loneWait)
+	}
+	giveUpAt, pauses, round := time.Now().Add(patience), retry.Doubling(firstRound, longestRound), 0
+	var o opinion[T]
+	t.begin(ctx, func() opinion[T] {
+		if round++; round > 1 {
+			_ = retry.Wait(ctx, pauses.NextBackOff(), boundedPause(o.err, patience)) // if ctx ends, so does the next try
+		}
+		o = t.hear(ctx, way())
+		o.last = o.err == nil && t.isPost || time.Now().After(giveUpAt) && (o.err != nil || round >= leastRounds)
+		return o
+	})
+}
+
+// boundedPause returns a refusal that asks for no longer a pause than the client's patience, or one keeper could hold a call for ever.
+func boundedPause(err error, patience time.Duration) error {
+	if err == nil {
+		return nil
+	}
+	return &pb.Refusal{RetryAfterMs: min(refusalOf(err).GetRetryAfterMs(), patience.Milliseconds())}
+}
+
+// note leaves out failures that say nothing of one keeper, such as a carrier's.
+func (t *tally[T]) note(o opinion[T]) {
+	if o.way != nil && !o.way.namesKeeper() {
+		t.turns++
+	}
+	if o.keeper == 0 || t.hasTaken(o.keeper) || !o.counts() && !o.way.namesKeeper() {
+		return
+	}
+	earlier := t.heard[o.keeper]
+	if t.isPost {
+		earlier = nil
+	}
+	t.heard[o.keeper] = append([]opinion[T]{o}, earlier[:min(len(earlier), keptOpinions-1)]...)
+}
+
+// speakers returns the latest opinion of each keeper that has given one.
+func (t *tally[T]) speakers() (spoken []opinion[T]) {
+	for _, opinions := range t.heard {
+		if at := slices.IndexFunc(opinions, opinion[T].counts); at >= 0 {
+			spoken = append(spoken, opinions[at])
+		}
+	}
+	return spoken
+}
+
+// loneWord returns the opinion of the only keeper that has one, if the need allows that.
+func (t *tally[T]) loneWord(ctx context.Context) (only opinion[T], taken bool) {
+	if spoken := t.speakers(); t.alone != nil && len(spoken) == 1 && ctx.Err() == nil {
+		return spoken[0], t.alone(ctx, spoken[0])
+	}
+	return only, false
+}
+
+// tooFew says what each keeper has said.
+func (t *tally[T]) tooFew(keepers int) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d keepers must give the same answer", t.needed(keepers, nil))
+	var gists []string
+	for _, keeper := range slices.Sorted(maps.Keys(t.heard)) {
+		o := t.heard[keeper][0]
+		if o.err != nil {
+			fmt.Fprintf(&text, "\nkeeper %d: %v", keeper, o.err)
+			continue
+		}
+		if !slices.Contains(gists, o.gist) {
+			gists = append(gists, o.gist)
+		}
+		fmt.Fprintf(&text, "\nkeeper %d gives answer %d", keeper, slices.Index(gists, o.gist)+1)
+	}
+	return &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: text.String()}
+}
