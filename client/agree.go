@@ -78,6 +78,16 @@ func asking[Q, R any](method func(*Client, context.Context, Q) (R, error), reque
 	return func(ctx context.Context, c *Client) (R, error) { return method(c, ctx, request) }
 }
 
+// whoAnswers asks a question, and also returns the keeper that has answered, or 0 if that is not one.
+func whoAnswers[T any](ctx context.Context, c *Client, ask question[T]) (_ T, keeper uint64, _ error) {
+	listening, heard := speakers.With(ctx)
+	answer, err := ask(listening, c)
+	if by := heard.Keepers(); len(by) == 1 {
+		keeper = by[0]
+	}
+	return answer, keeper, err
+}
+
 // ifReachable is a need's alone for what can be read while only one keeper is up. The caller is warned of such an answer.
 func ifReachable[T any](c *Client) func(context.Context, opinion[T]) bool {
 	return func(_ context.Context, o opinion[T]) bool {

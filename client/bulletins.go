@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // docs/bulletins.md states these values.
@@ -25,9 +27,11 @@ const (
 	bulletinBeat = 15 * time.Second
 	// A running record has an entry every 5 s. A stream whose newest bulletin is older than staleAfter, when its beat is due, is left.
 	staleAfter = 10 * time.Second
-	// A stream reads the keepers' clocks again after half to all of clocksLife. An answer that takes over clocksLimit is no reading.
+	// The keepers' clocks are read again after one and a half to two times clocksLife. An answer that takes over clocksLimit is no reading.
 	clocksLife, clocksLimit = 20 * time.Minute, 5 * time.Second
-	maxBulletinBytes        = 1 << 20
+	// A reading that is at most clockSlack slower than the last counts as equally quick.
+	clockSlack       = 20 * time.Millisecond
+	maxBulletinBytes = 1 << 20
 )
 
 var (
@@ -40,7 +44,7 @@ type Bulletin struct {
 	Index uint64
 	Stamp int64
 	News  *pb.News
-	// Now is record time when the bulletin came, by a majority of the keepers' clocks.
+	// Now is record time when the bulletin was yielded, by a majority of the keepers' clocks.
 	Now int64
 	// Within is how far Now can be off: the time that the quickest reading of those clocks took.
 	Within time.Duration
@@ -57,35 +61,62 @@ func (c *Client) Bulletins(ctx context.Context) iter.Seq2[Bulletin, error] {
 		var running sync.WaitGroup
 		defer running.Wait()
 		defer stop()
-		c.cluster.closed.Store(false)
-		s := &subscription{client: c, newest: make(chan Bulletin, 1)}
-		for range bulletinStreams {
-			running.Go(func() { s.keepStream(streaming) })
-		}
-		for {
-			select {
-			case b := <-s.newest:
-				if !yield(b, nil) {
-					return
-				}
-			case <-ctx.Done():
-				yield(Bulletin{}, ctx.Err())
+		s := &subscription{client: c}
+		running.Go(func() { s.run(streaming) })
+		for index := uint64(0); ctx.Err() == nil; {
+			changed := s.onChange.Wait()
+			b, alive := s.latest()
+			if !alive || b.Index == index {
+				wake.Sleep(ctx, clocksLife, changed)
+			} else if index = b.Index; !yield(b, nil) {
 				return
 			}
 		}
+		yield(Bulletin{}, ctx.Err())
 	}
 }
 
-// subscription is what the streams of one call of Bulletins share.
+// subscription is two streams, and what they have brought.
 type subscription struct {
 	client *Client
-	newest chan Bulletin
+	// host, if set, shows each server whose the stream is.
+	host     *protocol.Signer
+	onChange wake.Signal
 
-	mu    sync.Mutex
-	index uint64
-	clock clockReading
+	mu     sync.Mutex
+	newest Bulletin
+	// clock is to be read again at renewAt.
+	clock   clockReading
+	renewAt time.Time
+	// alive counts the streams that have brought a current bulletin, and have not ended.
+	alive int
 	// inUse are the servers that have a stream, and failed those whose streams have ended, the latest last.
 	inUse, failed []*endpoint
+}
+
+func (s *subscription) run(ctx context.Context) {
+	s.client.cluster.closed.Store(false)
+	var running sync.WaitGroup
+	for range bulletinStreams {
+		running.Go(func() { s.keepStream(ctx) })
+	}
+	running.Wait()
+}
+
+// latest returns the newest bulletin, and whether a stream will bring the next.
+func (s *subscription) latest() (_ Bulletin, alive bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.newest
+	b.Now, b.Within = s.clock.now(), s.clock.took
+	return b, s.alive > 0
+}
+
+func (s *subscription) countAlive(more int) {
+	defer s.onChange.Fire()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.alive += more
 }
 
 // clockReading is what a majority of keepers signed, with when that came and how long it took.
@@ -97,15 +128,24 @@ type clockReading struct {
 
 func (r clockReading) now() int64 { return r.Now + time.Since(r.at).Milliseconds() }
 
-// noteClock keeps the quickest of the recent readings, since a server can falsify one by as long as it delays it.
+// noteClock keeps the quicker of two readings, since a server can falsify one by as long as it delays it.
+// It drops the earlier one once the next rules that out, as after the machine has slept.
 func (s *subscription) noteClock(next clockReading) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	revision := max(s.clock.Revision, next.Revision)
-	if next.took <= s.clock.took || time.Since(s.clock.at) > clocksLife {
+	apart := time.Duration(next.now()-s.clock.now()) * time.Millisecond
+	if s.clock.at.IsZero() || next.took <= s.clock.took+clockSlack || apart.Abs() > next.took+s.clock.took {
 		s.clock = next
 	}
-	s.clock.Revision = revision
+	s.clock.Revision, s.renewAt = revision, time.Now().Add(clocksLife+retry.Jitter(clocksLife))
+}
+
+// isClockDue reports whether the caller is to read the keepers' clocks again.
+func (s *subscription) isClockDue() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().After(s.renewAt)
 }
 
 func (s *subscription) keepStream(ctx context.Context) {
@@ -149,29 +189,34 @@ func (s *subscription) leave(e *endpoint) {
 	s.inUse, s.failed = slices.DeleteFunc(s.inUse, isIt), append(slices.DeleteFunc(s.failed, isIt), e)
 }
 
-// offer passes a bulletin on, unless it is outdated, and returns its age.
-func (s *subscription) offer(b *pb.Bulletin, news *pb.News) (age time.Duration) {
+// offer keeps a bulletin, unless it is outdated. It returns its age, and whether it is current.
+func (s *subscription) offer(b *pb.Bulletin, news *pb.News) (age time.Duration, current bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.clock.now()
 	age = time.Duration(now-b.GetStamp()) * time.Millisecond
 	// A sound server can be a revision behind the keepers for a moment, and then sends the next at once.
-	if b.GetIndex() <= s.index || news.GetEpoch().GetRevision() < s.clock.Revision || age > staleAfter {
-		return age
+	current = news.GetEpoch().GetRevision() >= s.clock.Revision && age <= staleAfter
+	if current && b.GetIndex() > s.newest.Index {
+		s.newest = Bulletin{Index: b.GetIndex(), Stamp: b.GetStamp(), News: news}
+		s.client.signed.noteTime(now, time.Now())
+		s.client.noteNews(news.GetEpoch(), news.GetHosts())
+		s.onChange.Fire()
 	}
-	s.index = b.GetIndex()
-	select {
-	case <-s.newest:
-	default:
-	}
-	s.newest <- Bulletin{Index: b.GetIndex(), Stamp: b.GetStamp(), News: news, Now: now, Within: s.clock.took}
-	return age
+	return age, current
 }
 
 // follow reads one server's stream until that fails, and tells the client's observer why.
 func (s *subscription) follow(ctx context.Context, e *endpoint) {
 	c := s.client
 	request := &pb.StreamBulletinsRequest{BeatMs: bulletinBeat.Milliseconds()}
+	if s.host != nil {
+		hash := envelope.PresenceAtKeeper(s.host.Network, e.id)
+		if e.relay {
+			hash = envelope.PresenceAtRelay(s.host.Network, e.id)
+		}
+		request.Presence = &pb.Presence{Host: s.host.Public(), Signature: s.host.Sign(hash)}
+	}
 	a := c.begin(ctx, e, request, 0)
 	defer a.end()
 	stream := &bulletinStream{attempt: a, subscription: s}
@@ -187,8 +232,6 @@ func (s *subscription) follow(ctx context.Context, e *endpoint) {
 type bulletinStream struct {
 	*attempt
 	subscription *subscription
-	// renewAt is when it must read the keepers' clocks again.
-	renewAt time.Time
 	// encoded is the last news that the server has sent.
 	encoded []byte
 }
@@ -209,7 +252,6 @@ func (s *bulletinStream) readClocks() error {
 		return err
 	}
 	s.subscription.noteClock(clockReading{present, time.Now(), time.Since(askedAt)})
-	s.renewAt = time.Now().Add(retry.Jitter(clocksLife))
 	return nil
 }
 
@@ -220,34 +262,40 @@ func (c *cluster) checker() bulletins.Checker {
 func (s *bulletinStream) receive(request *pb.StreamBulletinsRequest) error {
 	overdue := time.AfterFunc(clocksLimit, func() { s.cancel(errStale) })
 	defer overdue.Stop()
+	alive := 0
+	defer func() { s.subscription.countAlive(-alive) }()
 	return streamFrom(s.ctx, request, func(message *pb.StreamBulletinsResponse) error {
-		age, err := s.take(message)
+		news, err := s.check(message)
 		if err != nil {
 			return err
 		}
+		age, current := s.subscription.offer(message.GetBulletin(), news)
 		if age > staleAfter {
 			return errStale
 		}
+		if current && alive == 0 {
+			alive = 1
+			s.subscription.countAlive(alive)
+		}
 		overdue.Reset(bulletinBeat + staleAfter - max(age, 0))
-		if time.Now().After(s.renewAt) {
+		// A bulletin from the future shows that this machine's clock has stood still.
+		if s.subscription.isClockDue() || age < -time.Second {
 			return s.readClocks()
 		}
 		return nil
 	})
 }
 
-func (s *bulletinStream) take(message *pb.StreamBulletinsResponse) (age time.Duration, _ error) {
+// check returns a message's news, if two keepers have signed them.
+func (s *bulletinStream) check(message *pb.StreamBulletinsResponse) (*pb.News, error) {
 	cluster, b := s.client.cluster, message.GetBulletin()
 	cluster.followAll(&pb.Followed{Roster: message.GetRoster(), Relays: message.GetRelays()})
+	cluster.watchedAt.Store(new(time.Now()))
 	if len(message.GetNews()) > 0 {
 		s.encoded = message.GetNews()
 	}
 	news, err := bulletins.ReadNews(b, s.encoded)
-	err = cmp.Or(err, cluster.checker().Bulletin(b))
-	if err != nil {
-		return 0, err
-	}
-	return s.subscription.offer(b, news), nil
+	return news, cmp.Or(err, cluster.checker().Bulletin(b))
 }
 
 // streamFrom reads the stream of its context's endpoint, in frames or else over Connect. It always ends with an error.

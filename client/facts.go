@@ -48,25 +48,28 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 // awaitFacts returns the first facts from a cursor on, as soon as a keeper has any.
 func (c *Client) awaitFacts(ctx context.Context, r *pb.StreamFactsRequest) (*pb.StreamFactsResponse, error) {
 	for {
-		asking, heard := speakers.With(ctx)
 		pause := time.After(firstRound)
-		next, err := callOne(asking, c, r, envelope.FactsWait.Milliseconds(), func(ctx context.Context, e *endpoint) (*pb.StreamFactsResponse, error) {
-			next, err := nextFacts(ctx, e, r)
-			for i, fact := range next.GetFacts() {
-				if due := r.GetCursor() + uint64(i); fact.GetSeq() != due {
-					return nil, fmt.Errorf("it sent fact %d in place of %d", fact.GetSeq(), due)
-				}
-			}
-			return next, err
+		next, keeper, err := whoAnswers(ctx, c, func(ctx context.Context, c *Client) (*pb.StreamFactsResponse, error) {
+			return callOne(ctx, c, r, envelope.FactsWait.Milliseconds(), func(ctx context.Context, e *endpoint) (*pb.StreamFactsResponse, error) {
+				next, err := nextFacts(ctx, e, r)
+				return next, cmp.Or(err, checkOrder(next.GetFacts(), r.GetCursor()))
+			})
 		})
 		if err != nil || len(next.GetFacts()) > 0 {
-			for _, keeper := range heard.Keepers() {
-				speakers.Note(ctx, keeper)
-			}
+			speakers.Note(ctx, keeper)
 			return next, err
 		}
 		<-pause
 	}
+}
+
+func checkOrder(facts []*pb.Fact, cursor uint64) error {
+	for i, fact := range facts {
+		if due := cursor + uint64(i); fact.GetSeq() != due {
+			return fmt.Errorf("it sent fact %d in place of %d", fact.GetSeq(), due)
+		}
+	}
+	return nil
 }
 
 // nextFacts is one request of awaitFacts. It ends with no facts after a while.

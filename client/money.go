@@ -29,7 +29,9 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 	}
 	if onlyHolds(r.GetOrder()) {
 		holds := func(s *pb.GetStatusResponse) bool { return s.GetEpoch().GetHoldEpoch() == r.GetOrder().GetHoldEpoch() }
-		n.alone = func(ctx context.Context, said opinion[answer]) bool { return said.err == nil && c.nobodyDenies(ctx, said.keeper, holds) }
+		n.alone = func(ctx context.Context, said opinion[answer]) bool {
+			return said.err == nil && c.nobodyDenies(ctx, said.keeper, holds)
+		}
 	}
 	var first opinion[answer]
 	repeat := repeater(r)

@@ -33,11 +33,16 @@ func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespon
 		}
 		c.cluster.followAll(&pb.Followed{Roster: response.GetRoster(), Relays: response.GetRelays()})
 		if err == nil {
-			c.signed.noteEpoch(response.GetEpoch(), response.GetHosts())
-			c.cluster.seeker.hosts.Store(int64(c.signed.hosts()))
+			c.noteNews(response.GetEpoch(), response.GetHosts())
 		}
 		return response, err
 	})
+}
+
+// noteNews has later calls go by an epoch's deadlines, and by the size of its crowd.
+func (c *Client) noteNews(e *pb.Epoch, hosts uint32) {
+	c.signed.noteEpoch(e, hosts)
+	c.cluster.seeker.hosts.Store(int64(c.signed.hosts()))
 }
 
 // PostClaim makes or raises a claim. If the answer has an acknowledgement, that has been checked, here as in PostOpening and PostBallot.

@@ -32,7 +32,7 @@ func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBri
 	if r.GetRound() != protocol.FirstRound || len(r.GetValidator()) > 0 || !a.client.signed.briefs.take(a.endpoint, r.GetEpoch(), unsigned) {
 		unsigned = nil
 	}
-	rest, err := unbriefed(r.GetClaims(), unsigned)
+	rest, err := unbriefed(protocol.FirstRound, r.GetClaims(), unsigned)
 	if err != nil {
 		return nil, a.rejectServer(err)
 	}
@@ -57,9 +57,9 @@ func briefsThroughRelay(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBri
 	return signed, nil
 }
 
-// unbriefed returns the claims that a relay's answer leaves out. It refuses an answer that a host could not use.
-func unbriefed(claims []uint32, answer *pb.GetBriefsResponse) (rest []uint32, _ error) {
-	briefs, err := vote.ParseBriefs(answer.GetBriefs(), protocol.FirstRound)
+// unbriefed returns the claims for which an answer has no brief. It refuses an answer that a host could not use.
+func unbriefed(round uint32, claims []uint32, answer *pb.GetBriefsResponse) (rest []uint32, _ error) {
+	briefs, err := vote.ParseBriefs(answer.GetBriefs(), round)
 	if err != nil {
 		return nil, errDamagedBriefs
 	}
@@ -133,9 +133,13 @@ func (s *briefSources) doubt(epoch uint64, carrier *endpoint) (blamed []*endpoin
 	return slices.DeleteFunc(blamed, func(relay *endpoint) bool { return relay == carrier })
 }
 
+func restsOnFalseBriefs(receipt *pb.Receipt, err error) bool {
+	return pb.ReasonOf(err) == pb.Reason_REASON_DRIFTED || slices.Contains(receipt.GetFates(), pb.Fate_FATE_DAMAGED_BRIEF)
+}
+
 // rejectIfFalseBriefs leaves the relay that gave a ballot's briefs, if keepers say that they are false.
 func rejectIfFalseBriefs(ctx context.Context, ballot *pb.Ballot, receipt *pb.Receipt, err error) {
-	if pb.ReasonOf(err) != pb.Reason_REASON_DRIFTED && !slices.Contains(receipt.GetFates(), pb.Fate_FATE_DAMAGED_BRIEF) {
+	if !restsOnFalseBriefs(receipt, err) {
 		return
 	}
 	a := attemptOf(ctx)

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/support/retry"
-	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -41,6 +40,8 @@ type tally[T any] struct {
 	turns      int
 	named      map[uint64]bool
 	hasCarrier bool
+	// failure is that of the call which any keeper could have answered.
+	failure error
 	// aligning has the pairs whose alignment is under way, and aligned those that gave the same answer.
 	aligning   map[pair]bool
 	alignments chan alignment[T]
@@ -90,6 +91,8 @@ func (t *tally[T]) decide(ctx context.Context, news opinion[T]) opinion[T] {
 		switch {
 		case ctx.Err() != nil:
 			return opinion[T]{err: ctx.Err()}
+		case t.named == nil && idle && len(t.heard) == 0 && t.failure != nil:
+			return opinion[T]{err: t.failure}
 		case t.named == nil && idle && !isLate && t.keepers == nil && news.counts() && t.turns < min(mostInTurn, len(listed)):
 			t.askOneBut(ctx, slices.Collect(maps.Keys(t.heard)))
 		case t.named == nil && (idle || isLate):
@@ -123,15 +126,12 @@ func (t *tally[T]) decide(ctx context.Context, news opinion[T]) opinion[T] {
 
 // hear asks once.
 func (t *tally[T]) hear(ctx context.Context, way *Client) opinion[T] {
-	ctx, heard := speakers.With(ctx)
 	start := time.Now()
-	answer, err := t.ask(ctx, way)
-	o := opinion[T]{way: way, err: err, took: time.Since(start), last: true}
-	if by := heard.Keepers(); len(by) == 1 {
-		o.keeper = by[0]
-	} else if way.namesKeeper() && !way.isCarried() {
-		o.keeper = cmp.Or(way.named, way.only)
+	answer, keeper, err := whoAnswers(ctx, way, t.ask)
+	if keeper == 0 && !way.isCarried() {
+		keeper = cmp.Or(way.named, way.only)
 	}
+	o := opinion[T]{keeper: keeper, way: way, err: err, took: time.Since(start), last: true}
 	o.answer, o.date = undated(answer)
 	switch {
 	case err != nil:
@@ -222,6 +222,9 @@ func boundedPause(err error, patience time.Duration) error {
 func (t *tally[T]) note(o opinion[T]) {
 	if o.way != nil && !o.way.namesKeeper() {
 		t.turns++
+	}
+	if o.way == t.client && !o.counts() {
+		t.failure = o.err
 	}
 	if o.keeper == 0 || t.hasTaken(o.keeper) || !o.counts() && !o.way.namesKeeper() {
 		return

@@ -113,7 +113,9 @@ func callUnary[Q, R proto.Message](ctx context.Context, c *Client, request Q, me
 // call returns an answer on the word of as many keepers as the table of words asks for.
 func call[R proto.Message](ctx context.Context, c *Client, request proto.Message, waitMs int64,
 	send func(context.Context, *endpoint) (R, error)) (R, error) {
-	ask := func(ctx context.Context, keeper *Client) (R, error) { return callOne(ctx, keeper, request, waitMs, send) }
+	ask := func(ctx context.Context, keeper *Client) (R, error) {
+		return callOne(ctx, keeper, request, waitMs, send)
+	}
 	name := callOf(request)
 	if words[name] == byItsCaller || ctx.Value(confirming{}) != nil {
 		return ask(ctx, c)

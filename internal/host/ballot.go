@@ -160,7 +160,7 @@ func (r *round) send(d draft) (fates []pb.Fate) {
 		case pb.ReasonOf(err) == pb.Reason_REASON_DRIFTED:
 			// If it is the seal or the seat that differs, a new view replaces the validator. Otherwise it is a brief.
 			fates = slices.Repeat([]pb.Fate{pb.Fate_FATE_DAMAGED_BRIEF}, d.votes)
-			return r.host.watch(ctx, 0, 0)
+			return r.host.look(ctx)
 		case pb.ReasonOf(err) == pb.Reason_REASON_LIMIT:
 			// Some of the votes are not needed, and the keepers take no more such. They can say which are.
 			r.change(func() { r.askAgain(d) })

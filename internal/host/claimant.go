@@ -163,7 +163,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 		c.begin(ctx, v, score, early)
 		return
 	}
-	if untilPost <= 0 && c.outputs.units() >= goal && c.mayHaveMissedNews(v) {
+	if untilPost <= 0 && c.outputs.units() >= goal && c.mayHaveMissedNews(v, early) {
 		c.lookAgain(ctx, max(now, next))
 		return
 	}

@@ -138,7 +138,7 @@ func TestAHostVotesUnderNoSettingsButThoseSealedForItsSeat(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := recordWithClasses(t)
 				liar := tap{after: func(_, response proto.Message) error {
-					if w, ok := response.(*pb.WatchResponse); ok && w.GetEpoch().GetSeal().GetEpoch() == 3 {
+					if w, ok := response.(*pb.WatchResponse); ok && w.GetStanding() != nil && w.GetEpoch().GetSeal().GetEpoch() == 3 {
 						w.Epoch = proto.CloneOf(w.GetEpoch())
 						lie(w)
 					}

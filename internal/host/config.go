@@ -13,7 +13,8 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// API is the record as a host sees it. *client.Client implements it.
+// API is the record as a host sees it. *client.HostSession implements it, and rests on no one keeper's word.
+// An answer to Watch may lack the standing if the request names no host.
 //
 // A *pb.Refusal is the record's answer. After any other error, or a refusal
 // as unavailable or overloaded, the host sends the same request again.

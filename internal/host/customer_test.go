@@ -7,11 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -215,18 +212,6 @@ func TestAHostDeclinesOnceAPoolPaysLessThanTheFee(t *testing.T) {
 		}
 		h.log.want(t, "any would lose money")
 	})
-}
-
-func TestASecondKeeperShowsUpAFalsePeakOrLease(t *testing.T) {
-	truth := &pb.WatchResponse{
-		Epoch:    &pb.Epoch{Number: 2, Phase: pb.Phase_PHASE_WORK, Challenge: []byte{1}, Params: protocol.DefaultParams()},
-		Standing: &pb.Standing{Account: new(pb.Account)},
-	}
-	lie := proto.CloneOf(truth)
-	lie.Epoch.PeakPace, lie.Standing.Account.Absence = 1<<40, &pb.Absence{LeasedUntil: 2}
-	if !falseEpoch(lie.GetEpoch(), truth.GetEpoch()) || !poorer(lie, truth) {
-		t.Error("a lie that keeps the host from claiming passes")
-	}
 }
 
 // Between the long ones, the keepers serve too briefly for the host to post.

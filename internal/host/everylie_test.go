@@ -4,13 +4,11 @@
 package host
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,10 +20,9 @@ import (
 // wantPaidDespite plays a short epoch, whose work takes half its phase, with a lie told by the host's own keeper.
 func wantPaidDespite(t *testing.T, told lie) {
 	const workSeconds = 16
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Second) }) // a mock keeper may still be answering when the hosts stop
+	bothWays(t, func(t *testing.T, polled bool) {
 		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs, p.ValidationMs, p.EscalationMs = workSeconds*1000, 16_000, 4000 }, equalWeights(2)...)
-		keepers := newFiveKeepers(r)
+		keepers := newFiveKeepers(r, polled)
 		keepers.all[0].lie = told
 		h := r.start(0, Plan{Target: testScore, Rate: 2 * testScore / workSeconds}, keepers.install, func(c *Config) { c.RestWhenLeased = true })
 		r.start(1, honest)
@@ -60,6 +57,8 @@ func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
 		{new(pb.WatchResponse), "always", always},
 		{new(pb.WatchResponse), "after the seed", afterTheSeed},
 		{new(pb.WatchResponse), midWork, func(m proto.Message) bool { return working(m.(*pb.WatchResponse).GetEpoch()) }},
+		{new(pb.StreamBulletinsResponse), "always", always},
+		{new(pb.ReadClocksResponse), "always", always},
 		{new(pb.PostClaimResponse), "always", always},
 		{new(pb.PostOpeningResponse), "always", always},
 		{new(pb.GetBriefsResponse), "always", always},
@@ -91,15 +90,11 @@ func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
 	}
 }
 
-func (n *fiveKeepers) GetProgress(ctx context.Context, r *pb.GetProgressRequest) (*pb.GetProgressResponse, error) {
-	return answerAs(ctx, n.home.Load(), r, n.record.GetProgress)
-}
-
 func TestAFalseAcknowledgementCostsNoClosingRaise(t *testing.T) {
 	scoreDespite := func(told lie) (score uint64) {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRecord(t, testScore)
-			keepers, sealAt := newFiveKeepers(r), r.until(working).GetSealAt()
+			keepers, sealAt := newFiveKeepers(r, false), r.until(working).GetSealAt()
 			keepers.all[0].lie = func(request proto.Message, truth func() (proto.Message, error)) (proto.Message, error) {
 				if told == nil || r.clock.now() < sealAt-1000 {
 					return truth()

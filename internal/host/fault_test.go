@@ -116,7 +116,7 @@ func TestALookAtTheRecordThatBringsNoNewsHastensNoSweep(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		before := ballots.Load()
 		for range 5 {
-			if err := h.watch(t.Context(), 0, 0); err != nil {
+			if err := h.look(t.Context()); err != nil {
 				t.Error(err)
 			}
 			synctest.Wait()

@@ -52,7 +52,7 @@ func (r *round) keepFetching() bool {
 // Each sweep begins half as late again in the round as the last, so their number grows only with the
 // logarithm of the time, unless the record has news such as a call. It also waits for the checks in hand.
 func (r *round) awaitNextSweep(began time.Time, before *view) {
-	longest := min(millis(r.params().GetValidationMs()/sweepsPerWindow), millis(longestPollMs))
+	longest := r.longestSweepGap()
 	latest := time.After(longest)
 	gap := min(max(began.Sub(r.began)/2, firstPause), longest)
 	r.awaitNews(before, gap-time.Since(began))
@@ -65,6 +65,10 @@ func (r *round) awaitNextSweep(began time.Time, before *view) {
 			return
 		}
 	}
+}
+
+func (r *round) longestSweepGap() time.Duration {
+	return millis(min(r.params().GetValidationMs()/sweepsPerWindow, longestWaitMs))
 }
 
 // awaitNews waits up to limit for another revision than a view has. A new view alone is no news: a refused ballot makes one.
@@ -96,7 +100,7 @@ func (r *round) sweep() {
 	}
 	sortByClaim(duties)
 	if len(duties) <= maxBriefs {
-		r.fetch(duties, r.host.view.Load().pollMs())
+		r.fetch(duties, r.longestSweepGap().Milliseconds())
 		return
 	}
 	// None of several requests waits at the keeper, or it could hold up another whose claims are ready.

@@ -9,7 +9,6 @@ package host
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -46,8 +45,6 @@ type Host struct {
 	term atomic.Pointer[term]
 	// twinEpoch is the last epoch in which another process used the key.
 	twinEpoch atomic.Uint64
-	// pollWasLate is set if the last poll took over a round trip longer than its wait.
-	pollWasLate atomic.Bool
 	// lastScore is that of the last claim that was sealed. An earlier process's is known only if it was limited.
 	lastScore atomic.Pointer[pastScore]
 	// beganIn is the last epoch in which this process or an earlier one began to work.
@@ -119,15 +116,8 @@ func (h *Host) Run(ctx context.Context) error {
 		go h.recallLimited()
 		go h.recallChallenge(ctx)
 	}
-	for pause := newRetrier(); ctx.Err() == nil; {
-		if err := h.poll(ctx); err != nil {
-			waiting, stop := untilLookingAgain(ctx, c.API)
-			pause.wait(waiting, h.log, "follow the record", err)
-			stop()
-			continue
-		}
-		pause = newRetrier()
-	}
+	h.running.Go(func() { h.keepTrying(ctx, "read the host's standing", h.renewStanding) })
+	h.keepTrying(ctx, "follow the record", h.follow)
 	return nil
 }
 
@@ -145,78 +135,6 @@ func (h *Host) stop() {
 	h.challenge.flush(ctx)
 	h.modules.flush(ctx)
 	h.begun.flush(ctx)
-}
-
-// watch asks the record where the host stands, and acts on the answer.
-func (h *Host) watch(ctx context.Context, afterRevision uint64, waitMs int64) error {
-	askedAt := time.Now()
-	request := &pb.WatchRequest{
-		AfterRevision: afterRevision, WaitMs: waitMs, KnownGeneration: h.view.Load().generation,
-		Host: h.signer.Public(), Rules: protocol.Version,
-	}
-	response, err := h.config.API.Watch(h.view.Load().urgently(ctx, waitMs), request)
-	if errors.Is(err, errMisled) {
-		return h.startAgain()
-	}
-	madeAfter := earliestMaking(request, response, askedAt)
-	if pb.ReasonOf(err) == pb.Reason_REASON_OUTDATED {
-		err = fmt.Errorf("%w: %w", errNewerRules, err)
-	} else if err == nil {
-		err = CheckRules(response.GetEpoch())
-	}
-	if errors.Is(err, errNewerRules) || errors.Is(err, errOlderRules) {
-		h.update(func(old *view) *view {
-			if response != nil && old.outranks(response, madeAfter) {
-				return old.next(response, madeAfter, h.config.Class)
-			}
-			next := old.successor()
-			next.rulesDiffer = true
-			return next
-		})
-	}
-	if err != nil {
-		return err
-	}
-	if err := h.checkAnswer(response); err != nil {
-		return err
-	}
-	h.update(func(old *view) *view { return old.next(response, madeAfter, h.config.Class) })
-	h.keepChallenge(response)
-	h.fetchAhead(response.GetNextPuzzle())
-	return ctx.Err()
-}
-
-// checkAnswer refuses an answer that the host must not act on.
-func (h *Host) checkAnswer(response *pb.WatchResponse) error {
-	if err := CheckSigner(h.signer, response.GetStanding().GetAccount()); err != nil {
-		return err
-	}
-	if err := cmp.Or(h.config.Seals.check(h.config.Network, response.GetEpoch()), matchClass(response.GetEpoch(), response.GetStanding())); err != nil {
-		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
-	}
-	if err := h.config.Seals.checkChallenge(h.config.Network, response); err != nil { // guard: verify-challenge
-		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
-	}
-	return nil
-}
-
-// earliestMaking returns when a keeper can first have made an answer. One with no news has been held for the whole wait.
-func earliestMaking(r *pb.WatchRequest, answer *pb.WatchResponse, askedAt time.Time) time.Time {
-	held := askedAt.Add(millis(r.GetWaitMs()))
-	if answer.GetEpoch().GetRevision() <= r.GetAfterRevision() && !held.After(time.Now()) {
-		return held
-	}
-	return askedAt
-}
-
-// startAgain ends a term that rests on a false answer. The next takes up what the record has, as a new process would.
-func (h *Host) startAgain() error {
-	h.update(func(old *view) *view {
-		next := old.successor()
-		next.misled = true
-		return next
-	})
-	return h.watch(h.life, 0, 0)
 }
 
 // CheckSigner fails if another key than its own signs for a host.
@@ -271,17 +189,8 @@ func (h *Host) update(change func(old *view) *view) {
 	}
 	h.warnOfUpgrade(old.epoch, v.epoch)
 	t := h.term.Load()
-	if v.misled {
-		if t != nil {
-			t.end()
-		}
-		return
-	}
-	if old.misled && t != nil && protocol.SameWork(t.epoch, v.epoch) {
-		h.resumed.Store(false) // the saved outputs are right
-	}
 	// If the phase goes back, the later one was false, and the term may have ended tasks that are still needed.
-	if t == nil || old.misled || !t.covers(v) || v.epoch.GetPhase() < old.epoch.GetPhase() {
+	if t == nil || !t.covers(v) || v.epoch.GetPhase() < old.epoch.GetPhase() {
 		t = newTerm(h, v, t)
 		h.term.Store(t)
 	}

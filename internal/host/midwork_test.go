@@ -1,7 +1,6 @@
 package host
 
 import (
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -27,13 +26,12 @@ func timedUnits(p puzzle.Puzzle, each time.Duration) puzzle.Puzzle {
 // wantWorkKept plays an epoch in which a host works throughout. Trouble begins at the challenge, and may cost some time.
 func wantWorkKept(t *testing.T, phase, mayLose time.Duration, trouble func(r *record, tell func(lie))) {
 	const fullScore = 2000
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Second) }) // a mock keeper may still be answering when the host stops
+	bothWays(t, func(t *testing.T, polled bool) {
 		r := tunedRecord(t, func(p *pb.Params) {
 			p.WorkMs, p.ValidationMs, p.EscalationMs = phase.Milliseconds(), phase.Milliseconds(), 4000
 			p.Cost = 128 // a step can then end after any 16 units
 		}, testScore)
-		keepers := newFiveKeepers(r)
+		keepers := newFiveKeepers(r, polled)
 		var told atomic.Pointer[lie]
 		keepers.all[0].lie = func(request proto.Message, truth func() (proto.Message, error)) (proto.Message, error) {
 			answer, err := truth()
@@ -53,10 +51,10 @@ func wantWorkKept(t *testing.T, phase, mayLose time.Duration, trouble func(r *re
 	})
 }
 
-// wantWorkKeptDespite has the lie begin halfway through the work. It may cost the time until a second keeper is asked.
+// wantWorkKeptDespite has the lie begin halfway through the work.
 func wantWorkKeptDespite(t *testing.T, told lie) {
 	const phase = 32 * time.Second
-	wantWorkKept(t, phase, phase/promptParts+time.Second, func(_ *record, tell func(lie)) {
+	wantWorkKept(t, phase, 2*time.Second, func(_ *record, tell func(lie)) {
 		time.Sleep(phase / 2)
 		tell(told)
 	})
@@ -101,10 +99,10 @@ func TestAKeeperThatGivesOnlyOldNewsCostsNoWork(t *testing.T) {
 	})
 }
 
-func TestAFalseBalanceStopsTheWorkOnlyUntilASecondKeeperIsAsked(t *testing.T) {
+func TestAFalseBalanceStopsNoWork(t *testing.T) {
 	testmode.Full(t)
 	for _, after := range []time.Duration{20 * time.Second, 45 * time.Second, 70 * time.Second} {
-		wantWorkKept(t, 200*time.Second, longestPromptDelay+2*time.Second, func(_ *record, tell func(lie)) {
+		wantWorkKept(t, 200*time.Second, 4*time.Second, func(_ *record, tell func(lie)) {
 			time.Sleep(after)
 			tell(liesToHosts()["hides the funds"])
 		})
@@ -118,21 +116,13 @@ func TestOldNewsOfOtherRulesStopsNoWork(t *testing.T) {
 	})
 }
 
-func TestNoPauseAfterFalseRulesOutlastsTheirDiscovery(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Second) }) // a mock keeper may still be answering when the host stops
+func TestFalseRulesPauseNoHost(t *testing.T) {
+	bothWays(t, func(t *testing.T, polled bool) {
 		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = 200_000 }, testScore)
-		keepers, lieAt := newFiveKeepers(r), time.Now().Add(time.Minute)
+		keepers, lieAt := newFiveKeepers(r, polled), time.Now().Add(time.Minute)
 		keepers.all[0].lie = alteringNews(func(*pb.Epoch) bool { return time.Now().After(lieAt) }, func(a *pb.WatchResponse) { a.Epoch.Rules += 100 })
 		h := r.start(0, honest, keepers.install)
-		for !strings.Contains(h.log.String(), "two keepers contradict a third") {
-			if time.Sleep(time.Millisecond); time.Since(lieAt) > time.Minute {
-				t.Fatal("the lie was never found out")
-			}
-		}
-		time.Sleep(25 * time.Millisecond) // two calls to a mock keeper
-		if !strings.Contains(h.log.String(), "must be upgraded") || h.Status().Outdated {
-			t.Errorf("the host should have believed the lie until now, and no longer:\n%s", &h.log)
-		}
+		r.wantPaid(r.settle(), 0, testScore)
+		h.log.wantCalm(t)
 	})
 }

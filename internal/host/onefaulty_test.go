@@ -1,11 +1,9 @@
 package host
 
 import (
-	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/support/testmode"
-	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
@@ -22,114 +19,6 @@ import (
 
 // lie gives a faulty keeper's answer to a request. It may ask for the true one, which for a post logs it.
 type lie func(request proto.Message, truth func() (proto.Message, error)) (proto.Message, error)
-
-// fiveKeepers serve one record. A host calls the first unless it names another.
-type fiveKeepers struct {
-	*record
-	all  []*oneKeeper
-	home atomic.Pointer[oneKeeper]
-}
-
-type oneKeeper struct {
-	*record
-	id    uint64
-	lie   lie
-	calls atomic.Int32
-}
-
-func newFiveKeepers(r *record) *fiveKeepers {
-	n := &fiveKeepers{record: r}
-	for id := range uint64(5) {
-		n.all = append(n.all, &oneKeeper{record: r, id: id + 1})
-	}
-	n.home.Store(n.all[0])
-	return n
-}
-
-func (n *fiveKeepers) install(c *Config) { c.API = CrossCheck(n.tb.Context(), n, c.Log) }
-
-func (n *fiveKeepers) Via(keeper uint64) *oneKeeper { return n.all[keeper-1] }
-
-func (n *fiveKeepers) Keepers() (listed []*pb.Keeper) {
-	for _, k := range n.all {
-		listed = append(listed, &pb.Keeper{Id: k.id})
-	}
-	return listed
-}
-
-func (n *fiveKeepers) Preferred() []uint64 { return []uint64{1, 2, 3, 4, 5} }
-
-func (n *fiveKeepers) Shun(keepers []uint64) {
-	n.home.Store(n.all[slices.IndexFunc(n.all, func(k *oneKeeper) bool { return !slices.Contains(keepers, k.id) })])
-}
-
-func (n *fiveKeepers) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	return n.home.Load().Watch(ctx, r)
-}
-
-func (n *fiveKeepers) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
-	return n.home.Load().PostClaim(ctx, r)
-}
-
-// PostNote goes by the fewest paths that a client keeps in a crowd: its own keeper, and one standby.
-func (n *fiveKeepers) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
-	home := n.home.Load()
-	standby := n.all[int(home.id)%len(n.all)]
-	go func() { _, _ = answerAs(ctx, standby, r, n.record.PostNote) }()
-	return answerAs(ctx, home, r, n.record.PostNote)
-}
-
-func (n *fiveKeepers) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	return n.home.Load().PostOpening(ctx, r)
-}
-
-func (n *fiveKeepers) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
-	return n.home.Load().PostBallot(ctx, r)
-}
-
-func (n *fiveKeepers) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
-	return n.home.Load().GetBriefs(ctx, r)
-}
-
-func (n *fiveKeepers) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
-	return n.home.Load().GetSettings(ctx, r)
-}
-
-func answerAs[Q, R proto.Message](ctx context.Context, k *oneKeeper, request Q, truth func(context.Context, Q) (R, error)) (R, error) {
-	k.calls.Add(1)
-	time.Sleep(10 * time.Millisecond)
-	speakers.Note(ctx, k.id)
-	if k.lie == nil {
-		return truth(ctx, request)
-	}
-	answer, err := k.lie(request, func() (proto.Message, error) { return truth(ctx, request) })
-	typed, _ := answer.(R)
-	return typed, err
-}
-
-func (k *oneKeeper) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	return answerAs(ctx, k, r, k.record.Watch)
-}
-
-func (k *oneKeeper) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
-	return answerAs(ctx, k, r, k.record.PostClaim)
-}
-
-func (k *oneKeeper) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	return answerAs(ctx, k, r, k.record.PostOpening)
-}
-
-func (k *oneKeeper) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
-	return answerAs(ctx, k, r, k.record.PostBallot)
-}
-
-func (k *oneKeeper) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
-	return answerAs(ctx, k, r, k.record.GetBriefs)
-}
-
-func (k *oneKeeper) GetSettings(context.Context, *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
-	return new(pb.GetSettingsResponse), nil
-}
 
 // inPlaceOf answers requests of one type by itself, and logs nothing for them.
 func inPlaceOf[Q proto.Message](answer func(Q) (proto.Message, error)) lie {
@@ -221,9 +110,9 @@ func TestOneFaultyKeeperCostsItsHostNoPay(t *testing.T) {
 	for name, lie := range liesToHosts() {
 		t.Run("it "+name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bothWays(t, func(t *testing.T, polled bool) {
 				r := newRecord(t, equalWeights(2)...)
-				keepers := newFiveKeepers(r)
+				keepers := newFiveKeepers(r, polled)
 				keepers.all[0].lie = lie
 				h := r.start(0, honest, keepers.install)
 				r.start(1, honest)
@@ -236,48 +125,55 @@ func TestOneFaultyKeeperCostsItsHostNoPay(t *testing.T) {
 	}
 }
 
-func TestOneFaultyKeeperGetsNoSoundOneLeft(t *testing.T) {
+func TestAFaultySecondKeeperCostsAHostNoPay(t *testing.T) {
 	testmode.Full(t)
 	for name, lie := range liesToHosts() {
 		t.Run("it "+name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bothWays(t, func(t *testing.T, polled bool) {
 				r := newRecord(t, equalWeights(2)...)
-				keepers := newFiveKeepers(r)
-				keepers.all[1].lie = lie
+				keepers := newFiveKeepers(r, polled)
+				keepers.second().lie = lie
 				h := r.start(0, honest, keepers.install)
 				r.start(1, honest)
-				r.wantPaid(r.settle(), 0, testScore)
-				if text := h.log.String(); strings.Contains(text, "keeper=1") {
-					t.Errorf("the host left its sound keeper:\n%s", text)
+				if r.wantPaid(r.settle(), 0, testScore); t.Failed() {
+					t.Log(h.log.String())
 				}
 			})
 		})
 	}
 }
 
-func TestOneFaultyKeepersClockIsLeft(t *testing.T) {
+func TestOneFaultyKeeperSetsNoHostsClock(t *testing.T) {
 	for _, aheadMs := range []int64{-3000, 3000} {
-		synctest.Test(t, func(t *testing.T) {
+		bothWays(t, func(t *testing.T, polled bool) {
 			r := newRecord(t, testScore)
-			keepers := newFiveKeepers(r)
+			keepers := newFiveKeepers(r, polled)
 			keepers.all[0].lie = altering(func(a *pb.WatchResponse) { a.Now += aheadMs })
 			h := r.start(0, honest, keepers.install)
 			r.until(sealed)
-			h.log.want(t, "keeper=1")
-			if off := h.view.Load().clock.now() - r.clock.now(); max(off, -off) > closingSlackMs {
-				t.Errorf("the host's clock is off by %d ms", off)
-			}
+			r.wantClockOf(h)
 		})
+	}
+}
+
+func (r *record) wantClockOf(h *running) {
+	r.tb.Helper()
+	if off := h.view.Load().clock.now() - r.clock.now(); max(off, -off) > closingSlackMs {
+		r.tb.Errorf("the host's clock is off by %d ms", off)
 	}
 }
 
 func TestOneFaultyKeepersChallengeIsNotWorkedOn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, testScore)
-		keepers := newFiveKeepers(r)
-		keepers.all[0].lie = liesToHosts()["gives a false challenge"]
-		h := r.start(0, honest, func(c *Config) { c.API = keepers.all[0] })
+		onlyKeeper := &tap{after: func(_, response proto.Message) error {
+			if a, _ := response.(*pb.WatchResponse); working(a.GetEpoch()) {
+				a.Epoch.Challenge[0] ^= 1
+			}
+			return nil
+		}}
+		h := r.start(0, honest, onlyKeeper.install)
 		r.sleepUntil(r.until(working).GetSealAt() - 1)
 		if units := h.counters.Units.Load(); units > 0 {
 			t.Errorf("the host computed %d units", units)
@@ -286,39 +182,10 @@ func TestOneFaultyKeepersChallengeIsNotWorkedOn(t *testing.T) {
 	})
 }
 
-func TestSoundKeepersAreAskedSeldomAndNeverLeft(t *testing.T) {
-	testmode.Full(t)
-	const epochs, mostCallsAnEpoch = 3, 12
-	synctest.Test(t, func(t *testing.T) {
-		r := newRecord(t, equalWeights(2)...)
-		keepers := newFiveKeepers(r)
-		h := r.start(0, honest, keepers.install)
-		r.start(1, honest)
-		for range epochs {
-			r.wantPaid(r.settle(), 0, testScore)
-		}
-		h.log.wantCalm(t)
-		var calls []int32
-		for _, k := range keepers.all[1:] {
-			calls = append(calls, k.calls.Load())
-		}
-		t.Logf("%d calls at home, and %v elsewhere", keepers.all[0].calls.Load(), calls)
-		if slices.Sort(calls); calls[len(calls)-2] > 0 || calls[len(calls)-1] > epochs*mostCallsAnEpoch {
-			t.Errorf("the other keepers got %v calls", calls)
-		}
-		r.sleepUntil(r.until(working).GetSealAt() - 2000)
-		r.outage(time.Minute)
-		r.settle()
-		if strings.Contains(h.log.String(), "now leaves") {
-			t.Errorf("after an outage:\n%s", h.log.String())
-		}
-	})
-}
-
-func TestFundsThatGoAndComeBackAccuseNoKeeper(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestFundsThatGoAndComeBackCostNothing(t *testing.T) {
+	bothWays(t, func(t *testing.T, polled bool) {
 		r := newRecord(t, testScore)
-		h := r.start(0, honest, newFiveKeepers(r).install)
+		h := r.start(0, honest, newFiveKeepers(r, polled).install)
 		e, own := r.until(working), r.net.Hosts[0].Public()
 		for i, transfer := range []*pb.Transfer{{Host: own, Debit: 1000}, {Host: own, Credit: 1000}} {
 			r.sleepUntil(e.GetWorkAt() + 5000 + 35_000*int64(i))
@@ -333,16 +200,16 @@ func TestFundsThatGoAndComeBackAccuseNoKeeper(t *testing.T) {
 }
 
 // An entry is stamped before it is committed, so news can be old by its stamp when it first shows.
-func TestNewsThatWasSlowToCommitAccusesNoKeeper(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestNewsThatWasSlowToCommitCostsNothing(t *testing.T) {
+	bothWays(t, func(t *testing.T, polled bool) {
 		r := newRecord(t, testScore)
-		keepers := newFiveKeepers(r)
+		keepers := newFiveKeepers(r, polled)
 		for _, k := range keepers.all {
 			k.lie = alteringNews(sealed, func(a *pb.WatchResponse) { a.Epoch.SeedAt -= 20_000 })
 		}
 		h := r.start(0, honest, keepers.install)
 		r.sleepUntil(r.until(working).GetSealAt() - 200)
-		if err := h.watch(t.Context(), 0, 0); err != nil {
+		if err := h.look(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		r.wantPaid(r.settle(), 0, testScore)
@@ -351,42 +218,34 @@ func TestNewsThatWasSlowToCommitAccusesNoKeeper(t *testing.T) {
 }
 
 // To a host whose machine was suspended, all keepers' time jumps ahead.
-func TestAHostThatHasSleptAccusesNoKeeper(t *testing.T) {
+func TestAHostThatHasSleptTakesUpTheKeepersTime(t *testing.T) {
 	for _, sleptMs := range []int64{1100, 2000, 20_000} {
-		synctest.Test(t, func(t *testing.T) {
+		bothWays(t, func(t *testing.T, polled bool) {
 			r := newRecord(t, testScore)
-			keepers := newFiveKeepers(r)
-			var aheadMs atomic.Int64
-			for _, k := range keepers.all {
-				k.lie = altering(func(a *pb.WatchResponse) { a.Now += aheadMs.Load() })
-			}
-			h := r.start(0, honest, keepers.install)
+			h := r.start(0, honest, newFiveKeepers(r, polled).install)
 			r.sleepUntil(r.until(working).GetWorkAt() + 5000)
-			if err := h.watch(t.Context(), 0, 0); err != nil {
-				t.Fatal(err)
-			}
-			aheadMs.Store(sleptMs)
-			r.until(sealed)
-			if text := h.log.String(); strings.Contains(text, "now leaves") {
-				t.Errorf("after %d ms:\n%s", sleptMs, text)
-			}
+			r.write(func() { r.clock.readAt = r.clock.readAt.Add(-millis(sleptMs)) })
+			time.Sleep(millis(longestWaitMs + 1000))
+			r.wantClockOf(h)
+			r.wantPaid(r.settle(), 0, testScore)
+			h.log.wantCalm(t)
 		})
 	}
 }
 
-func TestOneFaultyKeepersClockIsLeftAfterATruthfulStart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestOneFaultyKeeperSetsNoHostsClockAfterATruthfulStart(t *testing.T) {
+	bothWays(t, func(t *testing.T, polled bool) {
 		r := newRecord(t, testScore)
-		keepers := newFiveKeepers(r)
+		keepers := newFiveKeepers(r, polled)
 		var aheadMs atomic.Int64
 		keepers.all[0].lie = altering(func(a *pb.WatchResponse) { a.Now += aheadMs.Load() })
 		h := r.start(0, honest, keepers.install)
 		r.sleepUntil(r.until(working).GetWorkAt() + 5000)
 		aheadMs.Store(-3000)
-		if err := h.watch(t.Context(), 0, 0); err != nil {
+		if err := h.look(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		r.until(sealed)
-		h.log.want(t, "keeper=1")
+		r.wantClockOf(h)
 	})
 }

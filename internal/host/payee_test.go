@@ -22,9 +22,9 @@ func (r *record) instruct(host int, i *pb.Instruction) {
 
 func TestOneFaultyKeeperHidesNoNewAddressFromItsHost(t *testing.T) {
 	testmode.Full(t)
-	synctest.Test(t, func(t *testing.T) {
+	bothWays(t, func(t *testing.T, polled bool) {
 		r := newRecord(t, testScore)
-		keepers := newFiveKeepers(r)
+		keepers := newFiveKeepers(r, polled)
 		keepers.all[0].lie = altering(func(a *pb.WatchResponse) { a.Standing.Account.Payee = nil })
 		h := r.start(0, honest, keepers.install)
 		r.until(sealed)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -97,17 +96,17 @@ func (c *claimant) wantsPost(v *view, score uint64, final, due bool) bool {
 	return final || due
 }
 
-// mayHaveMissedNews reports whether a host with nothing to post should look at the record when a post is due. No poll
-// ends for a credit, or for an owner's replacement of the key, which drops the claim.
-func (c *claimant) mayHaveMissedNews(v *view) bool {
-	mayLoseClaim := c.score.Load() > 0 && len(v.standing.GetAccount().GetOwner()) > 0
+// mayHaveMissedNews reports whether a host with nothing to post should read its standing when a post is due. No news tell of a
+// credit, of a twin's claim, or of an owner's replacement of the key, which drops the claim.
+func (c *claimant) mayHaveMissedNews(v *view, early bool) bool {
+	mayLoseClaim := c.score.Load() > 0 && (early || len(v.standing.GetAccount().GetOwner()) > 0)
 	return c.posting == nil && !v.recalled && (mayLoseClaim || pb.ReasonOf(c.last.error) == pb.Reason_REASON_UNFUNDED)
 }
 
 // lookAgain takes the place of a planned post.
 func (c *claimant) lookAgain(ctx context.Context, plannedFor int64) {
 	c.postedAt, c.postedEarly = plannedFor, false
-	c.host.running.Go(func() { _ = c.host.watch(ctx, 0, 0) }) // if it fails, the poll will tell
+	c.host.running.Go(func() { _ = c.host.look(ctx) }) // if it fails, the seal will tell
 }
 
 // paceNow returns the pace of a score that is logged now.
@@ -142,14 +141,8 @@ func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool)
 		return
 	}
 	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early}
-	urgent := false
-	if closes {
-		urgent, p.closing = plan.roomForCopies()
-	}
+	p.closing = closes && plan.hasRoomForCopies()
 	tree := c.outputs.hashed().Tree(score)
-	if urgent {
-		ctx = client.Urgently(ctx)
-	}
 	overtaken, result := c.posting, make(chan post, 1)
 	c.posting, c.sent = result, max(c.sent, score)
 	go func() {
@@ -176,7 +169,7 @@ func (p post) after(overtaken <-chan post) post {
 }
 
 // sendFunded sends a post. If the funds fall short it looks them up, since the view
-// may be a whole poll old, and sends it again if they have come back meanwhile.
+// may be old, and sends it again if they have come back meanwhile.
 func (c *claimant) sendFunded(ctx context.Context, p *post, root []byte) {
 	const tries = 3
 	for try := range tries {
@@ -185,7 +178,7 @@ func (c *claimant) sendFunded(ctx context.Context, p *post, root []byte) {
 		if pb.ReasonOf(p.error) != pb.Reason_REASON_UNFUNDED {
 			return
 		}
-		_ = c.host.watch(ctx, 0, 0) // if it fails, the next refusal repeats it
+		_ = c.host.look(ctx) // if it fails, the next refusal repeats it
 		p.funds = funds(c.host.view.Load().standing.GetAccount())
 		if protocol.Affordable(c.params(), p.funds) < p.score {
 			return

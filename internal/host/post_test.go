@@ -396,26 +396,23 @@ func TestCancelledStepKeepsOnlyFinishedOutputs(t *testing.T) {
 	}
 }
 
-func TestHostWaitsForTheNextEpochWithFewPollsAndBeginsAtOnce(t *testing.T) {
+func TestHostWaitsForTheNextEpochWithOneLookAndBeginsAtOnce(t *testing.T) {
 	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs, p.PeriodMs = 4_000, 600_000 }, testScore)
-		var polls, lastPollEnds atomic.Int64
+		var looks atomic.Int64
 		count := &tap{before: func(request proto.Message) error {
-			if q, ok := request.(*pb.WatchRequest); ok {
-				polls.Add(1)
-				lastPollEnds.Store(r.clock.now() + q.GetWaitMs())
+			if q, ok := request.(*pb.WatchRequest); ok && len(q.GetHost()) > 0 {
+				looks.Add(1)
 			}
 			return nil
 		}}
 		r.start(0, honest, count.install)
 		r.settle()
-		polls.Store(0)
-		dueAt := r.until(func(*pb.Epoch) bool { return true }).GetDueAt()
-		waitMs := dueAt - r.clock.now()
-		r.sleepUntil(dueAt - 1)
-		if late := lastPollEnds.Load() - dueAt; polls.Load() > waitMs/longestPollMs+2 || late > shortestPollMs {
-			t.Errorf("%d polls in %d ms; the last ends %d ms after the epoch is due", polls.Load(), waitMs, late)
+		looks.Store(0)
+		r.sleepUntil(r.until(func(*pb.Epoch) bool { return true }).GetDueAt() - 1)
+		if looks.Load() > 1 {
+			t.Errorf("it read its standing %d times", looks.Load())
 		}
 		if e := r.until(claimed); r.clock.now() > e.GetWorkAt() {
 			t.Errorf("the claim came %d ms of virtual time after the challenge", r.clock.now()-e.GetWorkAt())

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/bounded"
+	"kestrelgrid.example/assay/internal/support/shallow"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -34,10 +35,11 @@ func (h *Host) keepChallenge(answer *pb.WatchResponse) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	switch {
-	case dir == nil, e.GetRevision() < h.view.Load().epoch.GetRevision(): // another call's answer has overtaken it
+	case dir == nil, e.GetRevision() == 0, e.GetRevision() < h.view.Load().epoch.GetRevision(): // another call's answer has overtaken it
 	case works && (h.kept == nil || !protocol.SameWork(h.kept, e)):
 		h.kept = e
-		date := time.Now()
+		date, answer := time.Now(), shallow.Copy(answer)
+		answer.Standing = h.view.Load().standing
 		h.challenge.submit(h.life, func() error { return saveChallenge(dir, answer, date) })
 	case !works && h.kept != nil:
 		h.kept = nil

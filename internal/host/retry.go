@@ -81,11 +81,11 @@ func (t *term) retry(ctx context.Context, what string, send func() error) error 
 		case pb.Reason_REASON_DRIFTED:
 			// A new view ends ctx if it differs. If the look-up fails, the next refusal repeats it.
 			t.counters.Refusals.Add(1)
-			_ = t.host.watch(ctx, 0, 0)
+			_ = t.host.look(ctx)
 		case pb.Reason_REASON_WRONG_KEY:
 			// The key may be put back, and there is no new view until then.
 			t.reportRefusal(what, err)
-			_ = t.host.watch(ctx, 0, 0)
+			_ = t.host.look(ctx)
 			select {
 			case <-before.superseded:
 			case <-ctx.Done():

@@ -61,7 +61,7 @@ func (t *leastTimes) note(took time.Duration, early bool) {
 //
 // Two early posts, after 30% and 75% of the work phase, measure how long the keepers
 // take when all hosts post at once. A safe post leaves time for that and for a change of keeper.
-// In a phase so short that it cannot, a reserve post before it does.
+// In a phase so short that it cannot, and with no notes, a reserve post before it does.
 // Two notes close: the last is as late as healthy servers allow. journal/seal-margin.md has the reasons.
 type postPlan struct {
 	epoch *pb.Epoch
@@ -128,7 +128,7 @@ func (p postPlan) reserveMs() int64 {
 	safeMs, _ := p.margins()
 	neededMs := changeKeeperMs + queueFactor*p.aloneMs()
 	reserveMs := safeMs + changeKeeperMs - leastSpareMs
-	if safeMs >= neededMs || reserveMs >= p.epoch.GetParams().GetWorkMs()/quarters || p.skipEarly {
+	if safeMs >= neededMs || reserveMs >= p.epoch.GetParams().GetWorkMs()/quarters || p.skipEarly || p.notes {
 		return safeMs
 	}
 	return reserveMs

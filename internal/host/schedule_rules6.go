@@ -22,9 +22,5 @@ func (p postPlan) closingPostMs(leastMs, safeMs int64) int64 {
 // harmlessMs is half of the wait at a keeper that the rules allow for, since the queue can be twice the lesser of a host's two waits.
 func (p postPlan) harmlessMs() int64 { return ledger.PassageMs(p.epoch.GetParams()) / 2 }
 
-// roomForCopies reports whether the closing post may go to several servers, and whether those may pass
-// it to several keepers. In a long queue the copies would make other hosts' posts late.
-func (p postPlan) roomForCopies() (toServers, toKeepers bool) {
-	few := p.epoch.GetCounts().GetClaims() <= mostClaimsCopied
-	return few || 2*p.queuedMs(p.toAnswer) <= p.harmlessMs(), few
-}
+// hasRoomForCopies reports whether the closing post may go to several servers and keepers. In a long queue the copies would make other hosts' posts late.
+func (p postPlan) hasRoomForCopies() bool { return p.epoch.GetCounts().GetClaims() <= mostClaimsCopied }

@@ -126,16 +126,10 @@ func TestManyHostsWorkNearlyAllOfAShortPhase(t *testing.T) {
 }
 
 func TestClosingPostsAreCopiedOnlyWhereThereIsRoom(t *testing.T) {
-	for _, c := range []struct {
-		claims               uint32
-		queue                time.Duration
-		toServers, toKeepers bool
-	}{{4_000, time.Second, true, true}, {100_000, 300 * time.Millisecond, true, false}, {100_000, time.Second, false, false}} {
-		e := &pb.Epoch{Params: protocol.DefaultParams(), Counts: &pb.Counts{Claims: c.claims}}
-		times := postTimes{toAnswer: leastTimes{crowded: time.Second + c.queue, quickest: time.Second}, earlyPosts: 2}
-		toServers, toKeepers := postPlan{epoch: e, postTimes: times}.roomForCopies()
-		if toServers != c.toServers || toKeepers != c.toKeepers {
-			t.Errorf("got %v and %v for %+v", toServers, toKeepers, c)
+	for claims, want := range map[uint32]bool{4_000: true, 100_000: false} {
+		e := &pb.Epoch{Params: protocol.DefaultParams(), Counts: &pb.Counts{Claims: claims}}
+		if got := (postPlan{epoch: e}).hasRoomForCopies(); got != want {
+			t.Errorf("got %v for %d claims", got, claims)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -75,13 +76,16 @@ func newTerm(h *Host, v *view, previous *term) *term {
 func (t *term) params() *pb.Params { return t.epoch.GetParams() }
 
 func (t *term) covers(v *view) bool {
-	// An order may change the puzzle of an epoch that waits. Later it would change the challenge too.
-	now := v.epoch.GetParams()
-	if len(t.epoch.GetChallenge()) == 0 && (now.GetPuzzle() != t.params().GetPuzzle() || now.GetCost() != t.params().GetCost()) {
-		return false
-	}
-	return v.epoch.GetNumber() == t.epoch.GetNumber() && bytes.Equal(v.epoch.GetChallenge(), t.epoch.GetChallenge()) &&
+	// An order may change the puzzle of an epoch that waits, and one keeper's word of a challenge may have had false settings.
+	return v.epoch.GetNumber() == t.epoch.GetNumber() && bytes.Equal(v.epoch.GetChallenge(), t.epoch.GetChallenge()) && t.hasSettingsOf(v.epoch) &&
 		v.class == t.class && v.lacksClass == t.lacksClass
+}
+
+func (t *term) hasSettingsOf(e *pb.Epoch) bool {
+	if len(t.epoch.GetChallenge()) == 0 {
+		return e.GetParams().GetPuzzle() == t.params().GetPuzzle() && e.GetParams().GetCost() == t.params().GetCost()
+	}
+	return t.epoch.GetRevision() != 0 || e.GetRevision() == 0 || protocol.SameWork(t.epoch, e) && t.epoch.GetWideOpenings() == e.GetWideOpenings()
 }
 
 // view returns the newest view, or nil once the term is over.

@@ -236,7 +236,7 @@ func TestDamagedOrDriftedDataIsFetchedAgainAtNoCost(t *testing.T) {
 	watch := func(damage func(*pb.WatchResponse)) func(proto.Message) bool {
 		return func(m proto.Message) bool {
 			response, ok := m.(*pb.WatchResponse)
-			if ok = ok && sealed(response.GetEpoch()); ok {
+			if ok = ok && sealed(response.GetEpoch()) && response.GetStanding() != nil; ok {
 				damage(response)
 			}
 			return ok

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// Bounds on one long poll, in milliseconds.
-	shortestPollMs = 2_000
-	longestPollMs  = 25_000
+	// Bounds on one wait for news, in milliseconds.
+	shortestWaitMs = 2_000
+	longestWaitMs  = 25_000
 	// answerLife is how long an answer outranks those with an older revision, from the first of them on: they may come from a keeper that lags.
 	// After that it is taken to have been false, or lost in a restore. Only the host's own clock measures this.
 	answerLife = 30 * time.Second
@@ -23,20 +23,17 @@ type view struct {
 	class      string
 	lacksClass bool
 	// moving is set while the key is to say goodbye, so as to join another class.
-	moving     bool
-	standing   *pb.Standing
-	generation uint64
-	clock      clock
-	// madeAfter is the earliest moment at which a keeper can have made the answer.
-	madeAfter time.Time
+	moving   bool
+	standing *pb.Standing
+	clock    clock
+	// madeAfter is the earliest moment at which a keeper can have given the standing, and lookAt when to read it again.
+	madeAfter, lookAt time.Time
 	// clockJumped is set if the answer's time was far from what the host expected.
 	clockJumped bool
 	// disputed is set if an answer with an older revision has come since, the first at disputedAt.
 	disputed   bool
 	disputedAt time.Time
-	// misled is set if the rest may be false. The next answer then stands, whatever its revision.
-	misled bool
-	// recalled is set if the rest is from the host's folder. It too yields to any answer, and no post rests on it.
+	// recalled is set if the rest is from the host's folder, or is one keeper's word. It yields to any answer, and no post rests on it.
 	recalled bool
 	// leaving is set while the owner wants the key to stay out.
 	leaving bool
@@ -57,20 +54,26 @@ func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *strin
 	if stale {
 		return next
 	}
-	next.epoch, next.standing, next.rulesDiffer, next.misled = r.GetEpoch(), r.GetStanding(), false, false
-	next.recalled = false
+	next.epoch, next.rulesDiffer, next.recalled = r.GetEpoch(), false, r.GetEpoch().GetRevision() == 0
+	switch {
+	case r.GetStanding() != nil:
+		next.standing, next.madeAfter = r.GetStanding(), madeAfter
+	case !protocol.SameAttempt(v.epoch, next.epoch):
+		next.standing = &pb.Standing{Account: v.standing.GetAccount(), OwnerChanging: v.standing.GetOwnerChanging()}
+	}
 	next.enterClass(wantedClass)
-	next.generation = max(v.generation, r.GetRoster().GetGeneration())
-	next.clock, next.madeAfter = v.clock.set(r.GetNow(), madeAfter), madeAfter
+	next.clock = v.clock.set(r.GetNow(), madeAfter)
 	moved := next.clock.now() - v.clock.now()
-	next.clockJumped = v.epoch != nil && !v.clockJumped && max(moved, -moved) > shortestPollMs
+	next.clockJumped = v.epoch != nil && !v.clockJumped && max(moved, -moved) > shortestWaitMs
 	return next
 }
 
 // outranks reports whether an answer is older than the view, and so is not to be acted on.
 func (v *view) outranks(r *pb.WatchResponse, madeAfter time.Time) bool {
-	yields := v.misled || v.recalled || v.disputed && madeAfter.Sub(v.disputedAt) >= answerLife
-	return !yields && r.GetEpoch().GetRevision() < v.epoch.GetRevision()
+	yields := v.recalled || v.disputed && madeAfter.Sub(v.disputedAt) >= answerLife
+	// One keeper's word of a new challenge comes with no revision.
+	begins := r.GetEpoch().GetRevision() == 0 && r.GetStanding() == nil
+	return !yields && !begins && r.GetEpoch().GetRevision() < v.epoch.GetRevision()
 }
 
 // successor returns a copy that may be changed until it is published.
@@ -78,37 +81,6 @@ func (v *view) successor() *view {
 	next := *v
 	next.superseded = make(chan struct{})
 	return &next
-}
-
-// pollMs returns how long a keeper may hold the next Watch. A paused keeper is
-// noticed only once that has passed, so a poll ends soon after each published time.
-func (v *view) pollMs() int64 {
-	// No post rests on one surprising reading for longer than it takes to ask again.
-	if v.rulesDiffer || v.misled || v.recalled || v.clockJumped && !v.disputed {
-		return 0
-	}
-	e, now := v.epoch, v.clock.now()
-	wait := int64(longestPollMs)
-	// No news ends a poll for what follows a false revision.
-	if v.disputed {
-		wait = shortestPollMs
-	}
-	// A challenge may come at any time, except in the window and before an epoch that is no surprise is due.
-	inWindow := e.GetPhase() == pb.Phase_PHASE_VALIDATION && now <= e.GetDeadline()
-	if !inWindow && now >= protocol.NotBefore(e) {
-		wait = min(wait, max(e.GetParams().GetWorkMs()/4, shortestPollMs))
-	}
-	awaited := []int64{protocol.NotBefore(e), e.GetSealAt()}
-	// Once the seed has come, short polls for it would only add to the busiest seconds.
-	if e.GetSeal() != nil {
-		awaited = []int64{e.GetMidpoint(), e.GetDeadline()}
-	}
-	for _, at := range awaited {
-		if at > now-shortestPollMs {
-			wait = min(wait, max(at-now, 0)+shortestPollMs/2)
-		}
-	}
-	return wait
 }
 
 // clock tells record time from one reading and the machine's monotonic clock.

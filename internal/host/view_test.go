@@ -55,7 +55,7 @@ func TestNoOneFalseAnswerWedgesAHost(t *testing.T) {
 					}}
 					r.start(0, honest, keeper.install)
 					r.until(working)
-					time.Sleep(answerLife + 2*millis(shortestPollMs))
+					time.Sleep(answerLife + 2*millis(shortestWaitMs))
 					if watches := keeper.watches.Load(); watches > mostWatches {
 						t.Errorf("the host asked %d times", watches)
 					}

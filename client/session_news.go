@@ -1,0 +1,167 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// catchUpWait is how long a keeper may take to reach a revision that two others have signed, and a stream to bring one.
+const catchUpWait = 2 * time.Second
+
+// Watch answers a request that names no host from the bulletins, and sends nothing. Without them it polls, and the answer then
+// has the host's standing. An answer of revision 0 is one keeper's word of a new challenge: check that, work on it, and ask again.
+func (s *HostSession) Watch(ctx context.Context, r *pb.WatchRequest) (answer *pb.WatchResponse, err error) {
+	if len(r.GetHost()) > 0 {
+		answer, err = s.look(ctx, r)
+	} else {
+		answer, err = s.await(ctx, r)
+	}
+	return proto.CloneOf(answer), err
+}
+
+// await polls only while no stream is alive.
+func (s *HostSession) await(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	end := time.Now().Add(heldFor(r.GetWaitMs()))
+	isNews := func(b Bulletin) bool { return b.News.GetEpoch().GetRevision() > r.GetAfterRevision() }
+	if b, alive := s.news.await(ctx, time.Until(end), isNews); alive {
+		return s.asWatched(b), ctx.Err()
+	}
+	polling, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		s.news.awaitLife(polling)
+		stop()
+	}()
+	rest := proto.CloneOf(r)
+	rest.WaitMs = max(time.Until(end).Milliseconds(), 0)
+	answer, err := s.poll(polling, rest)
+	if err != nil && polling.Err() != nil && ctx.Err() == nil {
+		return s.await(ctx, rest)
+	}
+	return answer, err
+}
+
+// poll waits for any keeper's word of news, by both paths, and then has two keepers give them.
+func (s *HostSession) poll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	r.Host = s.host
+	start := time.Now()
+	if !s.unconfirmed.Load() {
+		told, err := confirm(ctx, s.Client, asking((*Client).Watch, r), need[*pb.WatchResponse]{
+			proven: isAny[*pb.WatchResponse], held: heldFor(r.GetWaitMs()), twoAtOnce: true,
+		})
+		if err != nil {
+			return nil, err
+		}
+		if beginsWork(s.known.Load().GetEpoch(), told.GetEpoch()) {
+			s.unconfirmed.Store(true)
+			told = proto.CloneOf(told)
+			told.Epoch.Revision, told.Standing = 0, nil
+			return told, nil
+		}
+	}
+	// If the word was false, the keepers hold the request for the rest of its wait.
+	r.WaitMs = max(r.GetWaitMs()-time.Since(start).Milliseconds(), 0)
+	return s.lookAtAll(ctx, r)
+}
+
+func beginsWork(was, e *pb.Epoch) bool {
+	isNext := e.GetNumber() > was.GetNumber() || protocol.SameAttempt(was, e) && len(was.GetChallenge()) == 0
+	return isNext && e.GetPhase() == pb.Phase_PHASE_WORK && len(e.GetChallenge()) > 0
+}
+
+// look has two keepers give the host's standing, and takes the rest from a bulletin that fits it.
+func (s *HostSession) look(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	newest, alive := s.news.await(ctx, 0, nil)
+	if !alive {
+		return s.lookAtAll(ctx, r)
+	}
+	if revision := newest.News.GetEpoch().GetRevision(); r.GetAfterRevision() < revision {
+		r = proto.CloneOf(r)
+		r.AfterRevision, r.WaitMs = revision-1, catchUpWait.Milliseconds()
+	}
+	agreed, err := s.confirmWatch(ctx, r, func(a *pb.WatchResponse) string {
+		standing, _ := splitMoving(a.GetStanding())
+		return fmt.Sprint(standing, a.GetStanding().GetPace(), stageOf(a.GetEpoch()))
+	})
+	if err != nil {
+		return nil, err
+	}
+	fits := func(b Bulletin) bool { return stageOf(b.News.GetEpoch()) == stageOf(agreed.GetEpoch()) }
+	b, alive := s.news.await(ctx, catchUpWait, fits)
+	if !alive || !fits(b) {
+		return s.lookAtAll(ctx, r)
+	}
+	s.known.Store(&pb.WatchResponse{Epoch: b.News.GetEpoch(), Standing: agreed.GetStanding()})
+	answer := s.asWatched(b)
+	answer.Standing = agreed.GetStanding()
+	return answer, nil
+}
+
+// stage is the part of an epoch that a standing is of.
+type stage struct {
+	epoch   uint64
+	attempt uint32
+	sealed  bool
+}
+
+func stageOf(e *pb.Epoch) stage { return stage{e.GetNumber(), e.GetAttempt(), e.GetSeal() != nil} }
+
+// lookAtAll has two keepers give the whole answer. It starts the streams once that shows rules which have bulletins.
+func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	agreed, err := s.confirmWatch(ctx, r, nil)
+	if err != nil {
+		return nil, err
+	}
+	s.known.Store(agreed)
+	s.unconfirmed.Store(false)
+	if protocol.RulesOf(agreed.GetEpoch()) >= protocol.Version7 {
+		s.streaming.Do(func() { go s.news.run(s.life) })
+	}
+	return agreed, nil
+}
+
+func (s *HostSession) confirmWatch(ctx context.Context, r *pb.WatchRequest, gist func(*pb.WatchResponse) string) (*pb.WatchResponse, error) {
+	return confirm(ctx, s.Client, asking((*Client).Watch, r), need[*pb.WatchResponse]{ // guard: second-look
+		gist: gist, alone: ifReachable[*pb.WatchResponse](s.Client), held: heldFor(r.GetWaitMs()), twoAtOnce: true,
+	})
+}
+
+// asWatched returns a bulletin in the form of an answer to Watch.
+func (s *HostSession) asWatched(b Bulletin) *pb.WatchResponse {
+	e, class := b.News.GetEpoch(), s.known.Load().GetStanding().GetAccount().GetClass()
+	answer := &pb.WatchResponse{Epoch: e, Now: b.Now, Hosts: b.News.GetHosts(), CheckpointHash: b.News.GetCheckpointHash()}
+	at, next := slices.Index(protocol.Classes(e), class), b.News.GetNextPuzzles()
+	if at >= 0 && at < len(next) && next[at] != protocol.ClassParams(e, class).GetPuzzle() {
+		answer.NextPuzzle = next[at]
+	}
+	return answer
+}
+
+// await returns the newest bulletin once it is the wanted one, or after a wait. It returns at once if no stream is alive.
+func (s *subscription) await(ctx context.Context, wait time.Duration, wanted func(Bulletin) bool) (_ Bulletin, alive bool) {
+	for end := time.Now().Add(wait); ; {
+		changed := s.onChange.Wait()
+		b, alive := s.latest()
+		if !alive || !time.Now().Before(end) || wanted(b) || !wake.Sleep(ctx, time.Until(end), changed) {
+			return b, alive
+		}
+	}
+}
+
+// awaitLife returns once a stream is alive.
+func (s *subscription) awaitLife(ctx context.Context) {
+	for changed := s.onChange.Wait(); ctx.Err() == nil; changed = s.onChange.Wait() {
+		if _, alive := s.latest(); alive {
+			return
+		}
+		wake.Sleep(ctx, clocksLife, changed)
+	}
+}

@@ -1,0 +1,172 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// The epoch's news cost a host no message, but its own standing does. So it asks for that only at the
+// seal, after a settlement or an outage, and while much turns on it. journal/pushed-news.md has the reasons.
+
+const (
+	// standingLife is how long a host goes without reading its standing, if no news give it cause to.
+	standingLife = 30 * time.Minute
+	// All hosts read it after the same news, so each waits a random time of up to spreadAHost for each host of the network.
+	spreadAHost = 100 * time.Microsecond
+)
+
+// keepTrying repeats a step until ctx ends, with a pause after each failure.
+func (h *Host) keepTrying(ctx context.Context, what string, step func(context.Context) error) {
+	for pause := newRetrier(); ctx.Err() == nil; {
+		if err := step(ctx); err != nil {
+			pause.wait(ctx, h.log, what, err)
+		} else {
+			pause = newRetrier()
+		}
+	}
+}
+
+// follow waits for news, and acts on them.
+func (h *Host) follow(ctx context.Context) error {
+	v := h.view.Load()
+	if v.epoch == nil || v.rulesDiffer || v.recalled || v.clockJumped && !v.disputed {
+		return h.look(ctx)
+	}
+	request := &pb.WatchRequest{AfterRevision: v.epoch.GetRevision(), WaitMs: longestWaitMs}
+	// No news end a wait for what follows a false revision.
+	if v.disputed {
+		request.WaitMs = shortestWaitMs
+	}
+	// The seed is next, and the host's seat and sealed score then come with it.
+	if v.epoch.GetPhase() == pb.Phase_PHASE_SEALED {
+		request.Host = h.signer.Public()
+	}
+	return h.watch(ctx, request)
+}
+
+// look asks where the host stands now, and acts on the answer.
+func (h *Host) look(ctx context.Context) error {
+	return h.watch(ctx, &pb.WatchRequest{Host: h.signer.Public()})
+}
+
+// renewStanding looks once that is due, while the work goes on.
+func (h *Host) renewStanding(ctx context.Context) error {
+	v := h.view.Load()
+	if v.lookAt.IsZero() || v.recalled || v.rulesDiffer || v.disputed {
+		wake.Sleep(ctx, standingLife, v.superseded)
+		return nil
+	}
+	if left := time.Until(v.lookAt); left > 0 {
+		wake.Sleep(ctx, left, v.superseded)
+		return nil
+	}
+	return h.look(ctx)
+}
+
+func (h *Host) watch(ctx context.Context, request *pb.WatchRequest) error {
+	request.Rules, request.KnownGeneration = protocol.Version, math.MaxUint64
+	askedAt := time.Now()
+	response, err := h.config.API.Watch(ctx, request)
+	madeAfter := earliestMaking(request, response, askedAt)
+	if pb.ReasonOf(err) == pb.Reason_REASON_OUTDATED {
+		err = fmt.Errorf("%w: %w", errNewerRules, err)
+	} else if err == nil {
+		err = CheckRules(response.GetEpoch())
+	}
+	if errors.Is(err, errNewerRules) || errors.Is(err, errOlderRules) {
+		h.update(func(old *view) *view {
+			if response != nil && old.outranks(response, madeAfter) {
+				return old.next(response, madeAfter, h.config.Class)
+			}
+			next := old.successor()
+			next.rulesDiffer = true
+			return next
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if len(request.GetHost()) == 0 && response.GetStanding() == nil && h.needsStanding(response.GetEpoch()) {
+		return h.watch(ctx, &pb.WatchRequest{Host: h.signer.Public(), AfterRevision: max(response.GetEpoch().GetRevision(), 1) - 1, WaitMs: shortestWaitMs})
+	}
+	if err := h.checkAnswer(response); err != nil {
+		return err
+	}
+	h.update(func(old *view) *view {
+		next := old.next(response, madeAfter, h.config.Class)
+		if next != nil && !next.disputed {
+			next.lookAt = h.nextLook(old, next, response)
+		}
+		return next
+	})
+	h.keepChallenge(response)
+	h.fetchAhead(response.GetNextPuzzle())
+	return ctx.Err()
+}
+
+// needsStanding reports whether the host can act on news only together with its standing. Otherwise it goes by the last.
+func (h *Host) needsStanding(news *pb.Epoch) bool {
+	v := h.view.Load()
+	if news.GetSeal() != nil {
+		return v.epoch.GetSeal() == nil || !protocol.SameAttempt(v.epoch, news)
+	}
+	mayStayOut := v.leaving || v.moving || v.lacksClass || v.standing.GetLeaving() || h.config.RestWhenLeased
+	return mayStayOut && news.GetRevision() != v.epoch.GetRevision()
+}
+
+// nextLook returns when to read the standing, after an answer has led from one view to the next.
+func (h *Host) nextLook(old, next *view, answer *pb.WatchResponse) time.Time {
+	was, e, account := old.epoch, next.epoch, next.standing.GetAccount()
+	// No news tell of a credit, or of a goodbye that has been taken.
+	affordable := protocol.Affordable(e.GetParams(), capital(e.GetParams(), account, h.config.Restake))
+	unsettled := next.leaving || account.GetWeight() == 0 || affordable/2 < account.GetWeight()
+	switch {
+	case answer.GetStanding() != nil && unsettled:
+		return time.Now().Add(millis(longestWaitMs))
+	case answer.GetStanding() != nil:
+		return time.Now().Add(standingLife)
+	case !protocol.SameAttempt(was, e), was.GetOutageMs() != e.GetOutageMs(), unsettled && len(was.GetChallenge()) != len(e.GetChallenge()):
+		soon := time.Now().Add(rand.N(1 + time.Duration(answer.GetHosts())*spreadAHost))
+		if soon.Before(old.lookAt) {
+			return soon
+		}
+	}
+	return old.lookAt
+}
+
+// checkAnswer refuses an answer that the host must not act on.
+func (h *Host) checkAnswer(response *pb.WatchResponse) error {
+	e, standing := response.GetEpoch(), response.GetStanding()
+	err := h.config.Seals.check(h.config.Network, e)
+	if standing != nil {
+		if err := CheckSigner(h.signer, standing.GetAccount()); err != nil {
+			return err
+		}
+		err = cmp.Or(err, matchClass(e, standing))
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
+	}
+	if err := h.config.Seals.checkChallenge(h.config.Network, response); err != nil { // guard: verify-challenge
+		return fmt.Errorf("%w: %w", errDamagedEpoch, err)
+	}
+	return nil
+}
+
+// earliestMaking returns when an answer can first have been made. One with no news has been held for the whole wait.
+func earliestMaking(r *pb.WatchRequest, answer *pb.WatchResponse, askedAt time.Time) time.Time {
+	held := askedAt.Add(millis(r.GetWaitMs()))
+	if answer.GetEpoch().GetRevision() == r.GetAfterRevision() && !held.After(time.Now()) {
+		return held
+	}
+	return askedAt
+}
