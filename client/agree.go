@@ -66,7 +66,7 @@ func confirm[T any](ctx context.Context, c *Client, ask question[T], n need[T]) 
 	var first opinion[T]
 	if !c.fileOnly && !t.twoAtOnce {
 		first = t.hear(ctx, c)
-		if !first.counts() || t.isProven(first) || c.isAlone() {
+		if !first.counts() || t.isProven(first) || c.isAlone() { // guard: second-refusal
 			return first.give(ctx)
 		}
 	}

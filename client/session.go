@@ -7,15 +7,17 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// repeatAfter lets a second keeper apply a claim, so that its repeat is not logged too.
-const repeatAfter = secondWait / 2
+// A post is repeated after repeatAfter, by when a second keeper has applied it. While none answers, that is tried for longestRepeat.
+const repeatAfter, longestRepeat = 250 * time.Millisecond, 5 * time.Minute
 
 // HostSession is a client for one host. Its news are bulletins, its posts are acknowledged by two keepers,
 // and what neither covers it asks of two. It takes one keeper's word only while it can reach no other.
@@ -48,35 +50,36 @@ type acknowledged interface{ GetAcknowledgement() *pb.Acknowledgement }
 
 func isAcknowledged[T acknowledged](answer T) bool { return answer.GetAcknowledgement() != nil }
 
-// confirmPost repeats a post at another keeper, unless its answer is proven.
-func confirmPost[T any](ctx context.Context, c *Client, post question[T], proven func(T) bool, gist func(T) string) (T, error) {
-	return confirm(ctx, c, post, need[T]{isPost: true, proven: proven, gist: gist, alone: ifReachable[T](c)})
-}
-
-// PostClaim does not wait for the repeat of a claim that has no acknowledgement, since a host plans by how long its claims take.
+// PostClaim returns the first answer. If that has no acknowledgement, the claim is soon repeated at another keeper.
 func (s *HostSession) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
-	return confirmPost(ctx, s.Client, func(ctx context.Context, c *Client) (*pb.PostClaimResponse, error) {
-		answer, by, err := whoAnswers(ctx, c, asking((*Client).PostClaim, r))
-		speakers.Note(ctx, by)
-		if err == nil && !isAcknowledged(answer) && !s.isAlone() {
-			go s.repeatClaim(r.GetClaim(), by)
-		}
-		return answer, err
-	}, isAny, nil)
+	return postOrRepeat(ctx, s, asking((*Client).PostClaim, r), asking((*Client).PostClaim, &pb.PostClaimRequest{Claim: r.GetClaim()}))
 }
 
-// repeatClaim has a claim logged if the keeper that took it has not.
-func (s *HostSession) repeatClaim(claim *pb.Claim, takenBy uint64) {
-	if wake.Sleep(s.life, repeatAfter, nil) {
-		others, done := s.without([]uint64{takenBy})
-		defer done()
-		_, _ = others.PostClaim(s.life, &pb.PostClaimRequest{Claim: claim}) // guard: repeat-claim
-	}
-}
-
-// PostOpening returns what two keepers say of an opening.
+// PostOpening is as PostClaim.
 func (s *HostSession) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	return confirmPost(ctx, s.Client, asking((*Client).PostOpening, r), isAcknowledged, anyGist) // guard: repeat-opening
+	return postOrRepeat(ctx, s, asking((*Client).PostOpening, r), asking((*Client).PostOpening, r))
+}
+
+// postOrRepeat does not wait for the repeat, since a host plans by how long its posts take. The repeat has the post logged if the first keeper has not.
+func postOrRepeat[T acknowledged](ctx context.Context, s *HostSession, post, repeat question[T]) (T, error) {
+	answer, by, err := whoAnswers(ctx, s.Client, func(ctx context.Context, c *Client) (T, error) {
+		return confirm(ctx, c, post, need[T]{isPost: true, proven: isAny[T], alone: ifReachable[T](c)})
+	})
+	speakers.Note(ctx, by)
+	if err != nil || isAcknowledged(answer) || s.isAlone() { // guard: repeat-post
+		return answer, err
+	}
+	go func() {
+		giveUpAt := time.Now().Add(longestRepeat)
+		for pauses := retry.Doubling(repeatAfter, longestRepeat); wake.Sleep(s.life, pauses.NextBackOff(), nil); {
+			others, done := s.without([]uint64{by})
+			_, err := repeat(s.life, others)
+			if done(); !Retryable(err) || time.Now().After(giveUpAt) {
+				return
+			}
+		}
+	}()
+	return answer, nil
 }
 
 // PostBallot returns a receipt whose fates two keepers give.
@@ -84,7 +87,9 @@ func (s *HostSession) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (
 	fates := func(a *pb.PostBallotResponse) string {
 		return fmt.Sprint(a.GetReceipt().GetIndex(), a.GetReceipt().GetFates())
 	}
-	answer, err := confirmPost(ctx, s.Client, asking((*Client).PostBallot, r), isAcknowledged, fates)
+	answer, err := confirm(ctx, s.Client, asking((*Client).PostBallot, r), need[*pb.PostBallotResponse]{
+		isPost: true, proven: isAcknowledged[*pb.PostBallotResponse], gist: fates, alone: ifReachable[*pb.PostBallotResponse](s.Client),
+	})
 	if restsOnFalseBriefs(answer.GetReceipt(), err) {
 		s.doubted.Store(s.briefedBy.Load())
 	}

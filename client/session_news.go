@@ -128,8 +128,8 @@ func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.Wa
 	return agreed, nil
 }
 
-func (s *HostSession) confirmWatch(ctx context.Context, r *pb.WatchRequest, gist func(*pb.WatchResponse) string) (*pb.WatchResponse, error) {
-	return confirm(ctx, s.Client, asking((*Client).Watch, r), need[*pb.WatchResponse]{ // guard: second-look
+func (s *HostSession) confirmWatch(ctx context.Context, r *pb.WatchRequest, gist func(*pb.WatchResponse) string) (*pb.WatchResponse, error) { // guard: second-look
+	return confirm(ctx, s.Client, asking((*Client).Watch, r), need[*pb.WatchResponse]{
 		gist: gist, alone: ifReachable[*pb.WatchResponse](s.Client), held: heldFor(r.GetWaitMs()), twoAtOnce: true,
 	})
 }

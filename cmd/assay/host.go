@@ -103,7 +103,7 @@ type machine struct {
 	dir    disk.FS
 	pool   *host.Pool
 	runner runner.Config
-	// client is wary. A running host cannot wait for two keepers, so it has the same client as hasty, and checks answers later.
+	// client is wary. A running host has a session of hasty, which is the same client but not wary.
 	client, hasty *client.Client
 }
 
@@ -180,7 +180,7 @@ func (m *machine) run(ctx context.Context, metrics string, log *slog.Logger) err
 		return err
 	}
 	config := host.Config{
-		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, For: m.signer.For, API: host.CrossCheck(ctx, m.hasty, log),
+		Network: m.signer.Network, Seals: host.NewSeals(network), Key: m.signer.Key, For: m.signer.For, API: m.hasty.ForHost(ctx, m.signer),
 		Plan: func(uint64) host.Plan { return host.Plan{Target: limits.Score} }, MaxLoss: &limits.Loss, Restake: limits.Restake,
 		Dir: m.dir, Pool: m.pool, Runner: m.runner, Class: m.flags.class.class, Log: log, RestWhenLeased: m.flags.rests,
 	}

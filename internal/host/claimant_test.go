@@ -48,18 +48,21 @@ func wantRaisesUntilJustBeforeTheSeal(t *testing.T, rules uint32) {
 		h := r.start(0, Plan{Target: puzzle.MaxScore, Work: slowWork}, spy.install, func(c *Config) { c.Pool = NewPool(1) })
 		r.until(sealed)
 		synctest.Wait()
+		wantedPosts := postsAShortEpoch
 		if rules >= protocol.Version7 {
 			if len(noteTimes) != 2 || noteTimes[1]-noteTimes[0] < 200 {
 				t.Fatalf("sent notes at %v for a seal at %d", noteTimes, e.GetSealAt())
 			}
-			times = append(times, noteTimes[1]) // it takes the place of the closing post
+			// The last takes the place of the closing post. They go by two paths, so there is no reserve post.
+			times = append(times, noteTimes[1])
+			wantedPosts--
 		}
 		posts, units := len(times), h.Status().Units
-		if posts != postsAShortEpoch || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()*30/100+200 {
+		if posts != wantedPosts || times[0] > e.GetWorkAt()+e.GetParams().GetWorkMs()*30/100+200 {
 			t.Fatalf("posted at %v in a phase from %d", times, e.GetWorkAt())
 		}
 		reserve, safe, closing := e.GetSealAt()-times[posts-3], e.GetSealAt()-times[posts-2], e.GetSealAt()-times[posts-1]
-		if reserve < 3500 || reserve > 4000 || safe < 1000 || safe > 2000 || closing > 200 || score < units*995/1000 {
+		if posts == postsAShortEpoch && (reserve < 3500 || reserve > 4000) || safe < 1000 || safe > 2000 || closing > 200 || score < units*995/1000 {
 			t.Errorf("the last raises were %d, %d and %d ms before the seal, for %d of %d units", reserve, safe, closing, score, units)
 		}
 		want := score

@@ -4,46 +4,28 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
-// Witness is one host's client. It records a breach of P5 if a keeper that has caught up with a quorum lacks a claim or an opening
-// that was acknowledged before. The host then posts it again, so the final record would not show the loss.
+// Witness is one host's session. It records a breach of P5 if a keeper that has caught up with a quorum lacks a claim or an opening
+// that one other has taken. The session then posts it again, so the final record would not show the loss.
 type Witness struct {
-	*client.Client
-	*testimony
-	// due was acknowledged before the last GetSettings, which makes a keeper catch up. The next Watch must show it.
-	// It is nil unless the client calls one keeper.
-	due *acknowledged
-}
-
-// testimony is what a witness shares with those that Via makes of it.
-type testimony struct {
+	*client.HostSession
+	life   context.Context
+	host   []byte
 	record *Writer
-	mu     sync.Mutex
-	latest acknowledged
 }
 
-// acknowledged has a host's last posts, and the keepers that answered them.
-type acknowledged struct {
-	claim              *pb.Claim
-	openedEpoch        uint64
-	claimBy, openingBy []uint64
-}
-
-// NewWitness returns a client to put under a host's cross-checks.
-func NewWitness(c *client.Client, record *Writer) *Witness {
-	return &Witness{Client: c, testimony: &testimony{record: record}}
-}
-
-// Via returns a witness that calls one keeper.
-func (w *Witness) Via(keeper uint64) *Witness {
-	return &Witness{w.Client.Via(keeper), w.testimony, new(acknowledged)}
+// NewWitness returns a session that ends with life.
+func NewWitness(life context.Context, c *client.Client, host protocol.Signer, record *Writer) *Witness {
+	return &Witness{c.ForHost(life, host), life, host.Public(), record}
 }
 
 // heard makes a call, and returns who has answered. The caller's context learns it too.
@@ -57,72 +39,46 @@ func heard[Q, A any](ctx context.Context, call func(context.Context, Q) (A, erro
 	return answer, by, err
 }
 
-// PostClaim notes an acknowledgement.
+// PostClaim tests an answer that has no acknowledgement.
 func (w *Witness) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
-	answer, by, err := heard(ctx, w.Client.PostClaim, r)
-	if err == nil {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.latest.claim, w.latest.claimBy = r.GetClaim(), by
+	answer, by, err := heard(ctx, w.HostSession.PostClaim, r)
+	if err == nil && answer.GetAcknowledgement() == nil {
+		go w.test("lost claim", by, func(seen *pb.WatchResponse) bool { return lacksClaim(seen, r.GetClaim()) })
 	}
 	return answer, err
 }
 
-// PostOpening notes an acknowledgement.
+// PostOpening is as PostClaim.
 func (w *Witness) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	answer, by, err := heard(ctx, w.Client.PostOpening, r)
-	if err == nil {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.latest.openedEpoch, w.latest.openingBy = r.GetOpening().GetEpoch(), by
+	answer, by, err := heard(ctx, w.HostSession.PostOpening, r)
+	if err == nil && answer.GetAcknowledgement() == nil {
+		go w.test("lost opening", by, func(seen *pb.WatchResponse) bool {
+			return seen.GetEpoch().GetNumber() == r.GetOpening().GetEpoch() && !seen.GetStanding().GetOpened()
+		})
 	}
 	return answer, err
 }
 
-// GetSettings notes what the keeper must have from now on.
-func (w *Witness) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb.GetSettingsResponse, error) {
-	w.mu.Lock()
-	before := w.latest
-	w.mu.Unlock()
-	answer, err := w.Client.GetSettings(ctx, r)
-	if err == nil {
-		w.swapDue(before)
+// test asks another keeper for the host's standing. If that lacks the post, it has the keeper catch up with a quorum, and asks again.
+func (w *Witness) test(post string, takenBy []uint64, lacks func(*pb.WatchResponse) bool) {
+	others := slices.DeleteFunc(slices.Clone(w.Keepers()), func(k *pb.Keeper) bool { return slices.Contains(takenBy, k.GetId()) })
+	if len(others) == 0 {
+		return
 	}
-	return answer, err
-}
-
-func (w *Witness) swapDue(next acknowledged) (last acknowledged) {
-	if w.due != nil {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		last, *w.due = *w.due, next
+	other := others[rand.N(len(others))].GetId()
+	keeper, request := w.Via(other), &pb.WatchRequest{Host: w.host, Rules: protocol.Version, KnownGeneration: math.MaxUint64}
+	if seen, err := keeper.Watch(w.life, request); err != nil || !lacks(seen) {
+		return
 	}
-	return last
-}
-
-// Watch compares the host's standing with what is due.
-func (w *Witness) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	due := w.swapDue(acknowledged{})
-	if due.claim == nil && due.openedEpoch == 0 {
-		return w.Client.Watch(ctx, r)
+	if _, err := keeper.GetSettings(w.life, new(pb.GetSettingsRequest)); err != nil {
+		return
 	}
-	seen, by, err := heard(ctx, w.Client.Watch, r)
-	if err != nil {
-		return nil, err
-	}
-	report := func(post string, acknowledgers []uint64) {
-		e := NewBreach(w.record.Now(), "P5", fmt.Sprintf("epoch %d: the %s of %.8x was acknowledged by keepers %v, and then keepers %v lacked it",
-			seen.GetEpoch().GetNumber(), post, r.GetHost(), acknowledgers, by))
-		e.GetBreach().OnWordOf = slices.Concat(acknowledgers, by)
+	if seen, err := keeper.Watch(w.life, request); err == nil && lacks(seen) {
+		e := NewBreach(w.record.Now(), "P5", fmt.Sprintf("epoch %d: the %s of %.8x was acknowledged by keepers %v, and then keeper %d lacked it",
+			seen.GetEpoch().GetNumber(), post, w.host, takenBy, other))
+		e.GetBreach().OnWordOf = append(takenBy, other)
 		w.record.Write(e)
 	}
-	if due.claim != nil && lacksClaim(seen, due.claim) {
-		report("lost claim", due.claimBy)
-	}
-	if seen.GetEpoch().GetNumber() == due.openedEpoch && !seen.GetStanding().GetOpened() {
-		report("lost opening", due.openingBy)
-	}
-	return seen, nil
 }
 
 // lacksClaim allows for a claim being dropped with its challenge or its key. After the seal, the final record shows a loss.

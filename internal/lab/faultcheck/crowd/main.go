@@ -71,8 +71,8 @@ func run() error {
 		if err != nil {
 			return err
 		}
-		checked := host.CrossCheck(ctx, history.NewWitness(c, calls.Writer), slog.Default())
-		config.API = actor{checked, c, role, protocol.Signer{Network: config.Network, Key: config.Key}}
+		signer := protocol.Signer{Network: config.Network, Key: config.Key}
+		config.API = actor{history.NewWitness(ctx, c, signer, calls.Writer), c, role, signer}
 		config.Plan = func(epoch uint64) host.Plan { return plots.plan(c, role, h.Score, epoch) }
 		player := host.New(config)
 		group.Go(func() error { return player.Run(ctx) })

@@ -124,6 +124,9 @@ func (r *rogue) Watch(ctx context.Context, request *pb.WatchRequest) (*pb.WatchR
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := response.GetEpoch()
+	if standing := response.GetStanding(); standing != nil {
+		r.seat = standing.GetSeat()
+	}
 	if now.GetRevision() <= r.epoch.GetRevision() {
 		return response, err
 	}
@@ -134,7 +137,7 @@ func (r *rogue) Watch(ctx context.Context, request *pb.WatchRequest) (*pb.WatchR
 		r.held = nil
 		r.later(func(ctx context.Context) { r.post(ctx, late, history.Flaw_FLAW_LATE) })
 	}
-	r.epoch, r.seat = now, response.GetStanding().GetSeat()
+	r.epoch = now
 	return response, err
 }
 

@@ -45,7 +45,7 @@ var (
 	// Each keeper gives up on its first ballot, as a cut-off keeper does, so no ballot has to arrive during the cut.
 	lostProposal = bt.Before("propose", "if inject.IsFirstBallot($1) { $2(ledger.Result{Err: ${given-up}}); return }")
 	// A host that checks its receipts would cast a lost ballot again.
-	trustingHosts = bt.Before("cross-check", "if true { return $2 }")
+	trustingHosts = bt.Drop("host-session")
 	// Until its first restart a keeper takes five ballots and holds the rest, so a
 	// power cut finds a few votes and no verdict on a machine of any speed.
 	noteClaim  = bt.Before("post-claim", "inject.TookClaim.Store(true)")

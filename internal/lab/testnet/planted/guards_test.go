@@ -27,10 +27,10 @@ var guards = map[string]map[string]bt.Mutation{
 		"two for earnings":         bt.Never("agreed-earnings"),
 	},
 	"internal/host": {
-		"a second refusal":          bt.Always("second-refusal"),
-		"leaving a liar":            bt.Never("leave-liar"),
-		"an acknowledgement's test": bt.Always("test-acknowledgement"),
-		"the challenge":             bt.Rewrite("verify-challenge", "$err != nil", "false"),
+		"a second refusal":  bt.Rewrite("second-refusal", "!$o.counts()", "$o.err != nil"),
+		"a second standing": bt.Before("second-look", "if true { return $recv.Client.Watch($1, $2) }"),
+		"a post's repeat":   bt.Always("repeat-post"),
+		"the challenge":     bt.Rewrite("verify-challenge", "$err != nil", "false"),
 	},
 	"internal/operator/backup": {
 		"a keeper's copy of a backup's file": bt.Never("same-as-keepers"),

@@ -74,7 +74,7 @@ func (c *recordedClient) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.Wat
 	if c.record.bursts != nil {
 		c.record.bursts.Expect(response.GetEpoch().GetSealAt(), response.GetNow())
 	}
-	if seal := response.GetEpoch().GetSeal(); seal != nil {
+	if seal := response.GetEpoch().GetSeal(); seal != nil && response.GetStanding() != nil {
 		seated := &history.Seated{SealId: seal.GetId(), Seat: response.GetStanding().GetSeat()}
 		if !proto.Equal(c.seated.Swap(seated), seated) {
 			e := c.event(response.GetEpoch().GetNumber())

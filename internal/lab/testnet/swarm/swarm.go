@@ -221,7 +221,7 @@ func (s *swarm) newPlayer(ctx context.Context, member scenario.Host, connections
 	own := connections.Share(options)
 	recorded := &recordedClient{API: own, record: s.record, host: uint32(member.Index)}
 	if member.Weight > 0 {
-		recorded.API = host.CrossCheck(ctx, history.NewWitness(own, s.record.Writer), s.Log.With("host", member.Name))
+		recorded.API = history.NewWitness(ctx, own, signer, s.record.Writer) // guard: host-session
 	}
 	return behaviour.Player{Host: member, Signer: signer, Line: recorded}
 }
