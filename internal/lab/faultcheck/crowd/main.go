@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"flag"
 	"log"
-	"log/slog"
 	"path/filepath"
 	"time"
 
