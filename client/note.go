@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -44,8 +43,7 @@ func (c *Client) noteServers() []*endpoint {
 	case c.only != 0:
 		return []*endpoint{own}
 	}
-	standbys := slices.DeleteFunc(c.route.paths.standbys(c.route), func(e *endpoint) bool { return !e.connected() })
-	return append(standbys, own)
+	return append(c.route.warm(own), own)
 }
 
 // sendNote calls a relay as it does a keeper, since there is no answer to sign.

@@ -97,6 +97,7 @@ func (t *tally[T]) decide(ctx context.Context, news opinion[T]) opinion[T] {
 			t.askOneBut(ctx, slices.Collect(maps.Keys(t.heard)))
 		case t.named == nil && (idle || isLate):
 			t.named, timer = map[uint64]bool{}, time.After(loneWait+slack+t.held)
+			go c.seekRosterInForce(ctx)
 		case idle && found:
 			return agreed
 		case idle:

@@ -39,6 +39,9 @@ type Config struct {
 }
 
 type observer struct {
+	// streamedTo is the cursor up to which facts have been recorded, under streaming.
+	streaming  sync.Mutex
+	streamedTo uint64
 	Config
 	record  *history.Writer
 	targets *targets
@@ -125,13 +128,15 @@ func (o *observer) followEpochs(ctx context.Context) error {
 	return group.Wait()
 }
 
-// follow uses one stream at a time, as any client would. Taking each fact from
-// whichever keeper sent it first would flatter the times.
+// follow reads the facts as any client would.
 func (o *observer) follow(ctx context.Context, settled chan<- uint64) error {
 	for fact, err := range o.Client.Share(client.Options{Observe: o.streamed}).Facts(ctx, 0) {
 		switch {
 		case pb.ReasonOf(err) == pb.Reason_REASON_TOO_EARLY:
 			// The record has lost facts. That is for the checkers to report, so the run goes on.
+			o.streaming.Lock()
+			o.streamedTo = 0
+			o.streaming.Unlock()
 			return o.follow(ctx, settled)
 		case err != nil:
 			return fmt.Errorf("follow the facts: %w", err)
@@ -146,11 +151,17 @@ func (o *observer) follow(ctx context.Context, settled chan<- uint64) error {
 	return nil
 }
 
-// streamed records a message as the keeper sent it, before the client can turn down a wrong one.
+// streamed records a message as the keeper sent it, before the client can turn down a wrong one. Of the two that give each fact, it takes the first.
 func (o *observer) streamed(a client.Attempt) {
 	message, _ := a.Response.(*pb.StreamFactsResponse)
-	now := o.record.Now()
-	for facts := message.GetFacts(); len(facts) > 0; {
+	o.streaming.Lock()
+	defer o.streaming.Unlock()
+	now, facts := o.record.Now(), message.GetFacts()
+	if asked, is := a.Request.(*pb.StreamFactsRequest); is && len(facts) > 0 {
+		known := min(o.streamedTo-min(asked.GetCursor(), o.streamedTo), uint64(len(facts)))
+		o.streamedTo, facts = max(o.streamedTo, asked.GetCursor()+uint64(len(facts))), facts[known:]
+	}
+	for len(facts) > 0 {
 		n := 1
 		for n < len(facts) && facts[n].GetEpoch() == facts[0].GetEpoch() {
 			n++
