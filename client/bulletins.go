@@ -8,12 +8,15 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/hedge"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -82,12 +85,17 @@ type subscription struct {
 	// host, if set, shows each server whose the stream is.
 	host     *protocol.Signer
 	onChange wake.Signal
+	forHost  bool
+	// idle is set while the rules have no bulletins.
+	idle atomic.Bool
 
 	mu     sync.Mutex
 	newest Bulletin
 	// clock is to be read again at renewAt.
 	clock   clockReading
 	renewAt time.Time
+	// early is one keeper's news of a challenge that newest lacks, until the host takes them.
+	early *pb.News
 	// alive counts the streams that have brought a current bulletin, and have not ended.
 	alive int
 	// inUse are the servers that have a stream, and failed those whose streams have ended, the latest last.
@@ -99,6 +107,13 @@ func (s *subscription) run(ctx context.Context) {
 	var running sync.WaitGroup
 	for range bulletinStreams {
 		running.Go(func() { s.keepStream(ctx) })
+	}
+	// A small network's servers have room for a third.
+	if s.forHost {
+		s.awaitLife(ctx)
+		if hedge.Paths(s.client.signed.hosts(), len(s.client.cluster.members.Load().endpoints)) > bulletinStreams {
+			s.keepStream(ctx)
+		}
 	}
 	running.Wait()
 }
@@ -151,7 +166,10 @@ func (s *subscription) isClockDue() bool {
 func (s *subscription) keepStream(ctx context.Context) {
 	for pauses := retry.Doubling(firstPause, bulletinBeat); ctx.Err() == nil; {
 		openedAt := time.Now()
-		if e := s.take(); e != nil {
+		if s.idle.Load() {
+			pauses.Reset()
+			sleep(ctx, time.Second)
+		} else if e := s.take(); e != nil {
 			s.follow(ctx, e)
 			s.leave(e)
 		}
@@ -234,6 +252,8 @@ type bulletinStream struct {
 	subscription *subscription
 	// encoded is the last news that the server has sent.
 	encoded []byte
+	// earlyAfter is the last revision after which it has sent early news.
+	earlyAfter uint64
 }
 
 func (s *bulletinStream) readClocks() error {
@@ -277,6 +297,7 @@ func (s *bulletinStream) receive(request *pb.StreamBulletinsRequest) error {
 			alive = 1
 			s.subscription.countAlive(alive)
 		}
+		s.takeEarly(news, message.GetEarlyNews())
 		overdue.Reset(bulletinBeat + staleAfter - max(age, 0))
 		// A bulletin from the future shows that this machine's clock has stood still.
 		if s.subscription.isClockDue() || age < -time.Second {
@@ -284,6 +305,24 @@ func (s *bulletinStream) receive(request *pb.StreamBulletinsRequest) error {
 		}
 		return nil
 	})
+}
+
+// takeEarly passes on a keeper's own news of a challenge, once for each revision that two have signed.
+func (s *bulletinStream) takeEarly(signed *pb.News, encoded []byte) {
+	early, revision := new(pb.News), signed.GetEpoch().GetRevision()
+	if len(encoded) == 0 || revision <= s.earlyAfter || bounded.Small.Unmarshal(encoded, early) != nil {
+		return
+	}
+	s.earlyAfter = revision
+	s.subscription.swapEarly(early)
+	s.subscription.onChange.Fire()
+}
+
+func (s *subscription) swapEarly(next *pb.News) (was *pb.News) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	was, s.early = s.early, next
+	return was
 }
 
 // check returns a message's news, if two keepers have signed them.

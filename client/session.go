@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,8 +25,6 @@ type HostSession struct {
 	life context.Context
 	host []byte
 	news *subscription
-	// streaming starts the streams, once the rules have bulletins.
-	streaming sync.Once
 	// known is the last answer to Watch that two keepers have given.
 	known atomic.Pointer[pb.WatchResponse]
 	// unconfirmed is set while the host has had one keeper's word of a later challenge.
@@ -38,10 +35,11 @@ type HostSession struct {
 
 // ForHost returns a session for the host that signs with a key. Its streams end with life.
 func (c *Client) ForHost(life context.Context, host protocol.Signer) *HostSession {
-	s := &HostSession{Client: c, life: life, host: host.Public(), news: &subscription{client: c}}
+	s := &HostSession{Client: c, life: life, host: host.Public(), news: &subscription{client: c, forHost: true}}
 	if len(host.For) == 0 {
 		s.news.host = &host
 	}
+	go s.news.run(life)
 	return s
 }
 

@@ -30,8 +30,22 @@ func (s *HostSession) Watch(ctx context.Context, r *pb.WatchRequest) (answer *pb
 // await polls only while no stream is alive.
 func (s *HostSession) await(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	end := time.Now().Add(heldFor(r.GetWaitMs()))
-	isNews := func(b Bulletin) bool { return b.News.GetEpoch().GetRevision() > r.GetAfterRevision() }
+	var early *pb.News
+	isNews := func(b Bulletin) bool {
+		early = s.news.swapEarly(nil)
+		if !beginsWork(b.News.GetEpoch(), early.GetEpoch()) {
+			early = nil
+		}
+		return early != nil || b.News.GetEpoch().GetRevision() > r.GetAfterRevision()
+	}
+	if s.unconfirmed.Load() {
+		end, isNews = time.Now().Add(catchUpWait), func(b Bulletin) bool { return b.News.GetEpoch().GetPhase() == pb.Phase_PHASE_WORK }
+	}
 	if b, alive := s.news.await(ctx, time.Until(end), isNews); alive {
+		s.unconfirmed.Store(early != nil)
+		if early != nil {
+			b.News, early.Epoch.Revision = early, 0
+		}
 		return s.asWatched(b), ctx.Err()
 	}
 	polling, stop := context.WithCancel(ctx)
@@ -63,7 +77,7 @@ func (s *HostSession) poll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 		if beginsWork(s.known.Load().GetEpoch(), told.GetEpoch()) {
 			s.unconfirmed.Store(true)
 			told = proto.CloneOf(told)
-			told.Epoch.Revision, told.Standing = 0, nil
+			told.Epoch.Revision = 0
 			return told, nil
 		}
 	}
@@ -80,7 +94,8 @@ func beginsWork(was, e *pb.Epoch) bool {
 // look has two keepers give the host's standing, and takes the rest from a bulletin that fits it.
 func (s *HostSession) look(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	newest, alive := s.news.await(ctx, 0, nil)
-	if !alive {
+	// At the start the streams are opened beside the first look.
+	if !alive && s.known.Load() != nil {
 		return s.lookAtAll(ctx, r)
 	}
 	if revision := newest.News.GetEpoch().GetRevision(); r.GetAfterRevision() < revision {
@@ -94,12 +109,18 @@ func (s *HostSession) look(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 	if err != nil {
 		return nil, err
 	}
+	if !alive && protocol.RulesOf(agreed.GetEpoch()) >= protocol.Version7 {
+		opening, stop := context.WithTimeout(ctx, catchUpWait)
+		s.news.awaitLife(opening)
+		stop()
+	}
 	fits := func(b Bulletin) bool { return stageOf(b.News.GetEpoch()) == stageOf(agreed.GetEpoch()) }
 	b, alive := s.news.await(ctx, catchUpWait, fits)
 	if !alive || !fits(b) {
 		return s.lookAtAll(ctx, r)
 	}
 	s.known.Store(&pb.WatchResponse{Epoch: b.News.GetEpoch(), Standing: agreed.GetStanding()})
+	s.unconfirmed.Store(false)
 	answer := s.asWatched(b)
 	answer.Standing = agreed.GetStanding()
 	return answer, nil
@@ -114,7 +135,7 @@ type stage struct {
 
 func stageOf(e *pb.Epoch) stage { return stage{e.GetNumber(), e.GetAttempt(), e.GetSeal() != nil} }
 
-// lookAtAll has two keepers give the whole answer. It starts the streams once that shows rules which have bulletins.
+// lookAtAll has two keepers give the whole answer.
 func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	agreed, err := s.confirmWatch(ctx, r, nil)
 	if err != nil {
@@ -122,9 +143,7 @@ func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.Wa
 	}
 	s.known.Store(agreed)
 	s.unconfirmed.Store(false)
-	if protocol.RulesOf(agreed.GetEpoch()) >= protocol.Version7 {
-		s.streaming.Do(func() { go s.news.run(s.life) })
-	}
+	s.news.idle.Store(protocol.RulesOf(agreed.GetEpoch()) < protocol.Version7)
 	return agreed, nil
 }
 

@@ -38,7 +38,7 @@ func (h *Host) keepTrying(ctx context.Context, what string, step func(context.Co
 // follow waits for news, and acts on them.
 func (h *Host) follow(ctx context.Context) error {
 	v := h.view.Load()
-	if v.epoch == nil || v.rulesDiffer || v.recalled || v.clockJumped && !v.disputed {
+	if v.epoch == nil || v.rulesDiffer || v.recalled && v.epoch.GetRevision() != 0 || v.clockJumped && !v.disputed {
 		return h.look(ctx)
 	}
 	request := &pb.WatchRequest{AfterRevision: v.epoch.GetRevision(), WaitMs: longestWaitMs}

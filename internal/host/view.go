@@ -72,7 +72,7 @@ func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *strin
 func (v *view) outranks(r *pb.WatchResponse, madeAfter time.Time) bool {
 	yields := v.recalled || v.disputed && madeAfter.Sub(v.disputedAt) >= answerLife
 	// One keeper's word of a new challenge comes with no revision.
-	begins := r.GetEpoch().GetRevision() == 0 && r.GetStanding() == nil
+	begins := r.GetEpoch().GetRevision() == 0
 	return !yields && !begins && r.GetEpoch().GetRevision() < v.epoch.GetRevision()
 }
 

@@ -94,6 +94,7 @@ func tell(members []*member, news *issue) {
 // issue is what streams are sent at one moment. Those that have heard the same before share one encoding of it.
 type issue struct {
 	latest *bulletins.Confirmed
+	early  []byte
 	roster *pb.Roster
 	relays *pb.RelayList
 	// editions has one for each set of the parts that a stream may lack.
@@ -148,7 +149,7 @@ func (i *issue) after(h *heard) *edition {
 }
 
 func (i *issue) message(lacks int) *pb.StreamBulletinsResponse {
-	message := &pb.StreamBulletinsResponse{Bulletin: i.latest.Bulletin}
+	message := &pb.StreamBulletinsResponse{Bulletin: i.latest.Bulletin, EarlyNews: i.early}
 	if lacks&lacksNews != 0 {
 		message.News = i.latest.Encoded
 	}

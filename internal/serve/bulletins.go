@@ -94,7 +94,8 @@ func beatOf(r *pb.StreamBulletinsRequest) time.Duration {
 // newest returns what streams are to be sent now.
 func (b *Bulletins) newest() *issue {
 	roster, relays := b.Followed()
-	return &issue{latest: b.Signers.Board.Latest(), roster: roster, relays: relays}
+	latest := b.Signers.Board.Latest()
+	return &issue{latest: latest, early: b.Signers.Board.Early(latest), roster: roster, relays: relays}
 }
 
 // publish tells all streams of each new revision, and those whose beat is due of the newest bulletin, until ctx ends.

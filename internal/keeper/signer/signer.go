@@ -122,6 +122,9 @@ func (s *Signer) sign(a applied) error {
 	signed.bulletin.Signatures = []*pb.KeeperSignature{{Keeper: s.ID, Signature: signature}}
 	s.Board.Add(s.ID, []*pb.Bulletin{signed.bulletin}, news)
 	revised := s.keep(signed, news, a.after.Summary().GetRevision())
+	if revised {
+		s.Board.Announce(a.after.News(), news)
+	}
 	s.onSigned.Fire()
 	if signed.bulletin.GetPostsRoot() != nil {
 		s.awaitedBy(a.entry.GetBatch().GetKeeper()).Fire()

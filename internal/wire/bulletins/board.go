@@ -1,6 +1,7 @@
 package bulletins
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"maps"
@@ -33,7 +34,9 @@ type Board struct {
 	OnContradiction func(Contradiction)
 
 	latest atomic.Pointer[Confirmed]
-	onAdd  wake.Signal
+	// early has no bulletin.
+	early atomic.Pointer[Confirmed]
+	onAdd wake.Signal
 
 	mu sync.Mutex
 	// signed has each keeper's own, oldest first, so that a faulty one crowds no other out.
@@ -62,6 +65,23 @@ func (c *Confirmed) isAsGoodAs(later *pb.Bulletin, news *pb.News) bool {
 
 // Latest returns a confirmed bulletin of the newest revision, at most freshMs older than any other, or nil.
 func (b *Board) Latest() *Confirmed { return b.latest.Load() }
+
+// Announce takes the own keeper's news of a new revision. If they bring a challenge, hosts hear of it before another keeper has signed.
+func (b *Board) Announce(news *pb.News, encoded []byte) {
+	e, latest := news.GetEpoch(), b.Latest()
+	if latest != nil && e.GetPhase() == pb.Phase_PHASE_WORK && !bytes.Equal(e.GetChallenge(), latest.News.GetEpoch().GetChallenge()) {
+		b.early.Store(&Confirmed{Encoded: encoded, News: news})
+		b.OnRevision.Fire()
+	}
+}
+
+// Early returns the announced news in binary form, or nil if a confirmed bulletin has reached them.
+func (b *Board) Early(latest *Confirmed) []byte {
+	if early := b.early.Load(); early != nil && early.News.GetEpoch().GetRevision() > latest.News.GetEpoch().GetRevision() {
+		return early.Encoded
+	}
+	return nil
+}
 
 func (b *Board) checker() Checker { return Checker{b.Network, b.Roster()} }
 

@@ -516,8 +516,10 @@ type StreamBulletinsResponse struct {
 	// The bulletin's News in binary form, unless that is the last that this stream has sent.
 	News []byte `protobuf:"bytes,2,opt,name=news,proto3" json:"news,omitempty"`
 	// Present if they are not the client's, or the last that this stream has sent. The operator has signed both.
-	Roster        *Roster    `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
-	Relays        *RelayList `protobuf:"bytes,4,opt,name=relays,proto3" json:"relays,omitempty"`
+	Roster *Roster    `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	Relays *RelayList `protobuf:"bytes,4,opt,name=relays,proto3" json:"relays,omitempty"`
+	// A keeper's own News of a challenge, in binary form, while no second keeper has signed them. Only the challenge in them proves itself.
+	EarlyNews     []byte `protobuf:"bytes,5,opt,name=early_news,json=earlyNews,proto3" json:"early_news,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,13 @@ func (x *StreamBulletinsResponse) GetRoster() *Roster {
 func (x *StreamBulletinsResponse) GetRelays() *RelayList {
 	if x != nil {
 		return x.Relays
+	}
+	return nil
+}
+
+func (x *StreamBulletinsResponse) GetEarlyNews() []byte {
+	if x != nil {
+		return x.EarlyNews
 	}
 	return nil
 }
@@ -955,12 +964,14 @@ const file_assay_v1_bulletin_proto_rawDesc = "" +
 	"\bpresence\x18\x0f \x01(\v2\x12.assay.v1.PresenceR\bpresence\"<\n" +
 	"\bPresence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb4\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd3\x01\n" +
 	"\x17StreamBulletinsResponse\x12.\n" +
 	"\bbulletin\x18\x01 \x01(\v2\x12.assay.v1.BulletinR\bbulletin\x12\x12\n" +
 	"\x04news\x18\x02 \x01(\fR\x04news\x12(\n" +
 	"\x06roster\x18\x03 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12+\n" +
-	"\x06relays\x18\x04 \x01(\v2\x13.assay.v1.RelayListR\x06relays\"T\n" +
+	"\x06relays\x18\x04 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x1d\n" +
+	"\n" +
+	"early_news\x18\x05 \x01(\fR\tearlyNews\"T\n" +
 	"\x11ReadClocksRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12)\n" +
 	"\x10known_generation\x18\x02 \x01(\x04R\x0fknownGeneration\"\xa2\x01\n" +
