@@ -14,7 +14,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -98,12 +97,8 @@ func TestHostRaisesInAddedTimeOnlyIfThatKeepsItsPace(t *testing.T) {
 			"slower after a post that waited": {3 * time.Second, 10 * time.Second, 70 * time.Second, 3 * time.Second, false, false, 95},
 			"paused before a post's answer":   {1200 * time.Millisecond, 12 * time.Second, 59 * time.Second, 10 * time.Second, false, true, 96},
 		} {
-			fault := (*record).crash
-			if (c == suspendedWithTheRecord || c == downWithTheRecord) && rules >= protocol.Version7 {
-				fault = (*record).outage // a crash is TestKnownIssueACrashOfAllKeepersLosesClosingNotes
-			}
 			t.Run(name, func(t *testing.T) {
-				if kept, did := c.play(t, rules, fault); !kept {
+				if kept, did := c.play(t, rules); !kept {
 					t.Error(did)
 				}
 			})
@@ -111,22 +106,8 @@ func TestHostRaisesInAddedTimeOnlyIfThatKeepsItsPace(t *testing.T) {
 	})
 }
 
-func TestKnownIssueACrashOfAllKeepersLosesClosingNotes(t *testing.T) {
-	testmode.Full(t)
-	for name, c := range map[string]lateOutage{"suspended with the record": suspendedWithTheRecord, "down with the record": downWithTheRecord} {
-		t.Run(name, func(t *testing.T) {
-			kept, did := c.play(t, protocol.Version7, (*record).crash)
-			knownbug.Want(t, kept, "%s", did)
-			c.leastPercent = 97
-			if kept, did := c.play(t, protocol.Version7, (*record).crash); !kept {
-				t.Errorf("it loses more than is known: %s", did)
-			}
-		})
-	}
-}
-
 // play reports whether the host keeps enough of its pace.
-func (c lateOutage) play(t *testing.T, rules uint32, fault func(*record, time.Duration)) (kept bool, did string) {
+func (c lateOutage) play(t *testing.T, rules uint32) (kept bool, did string) {
 	synctest.Test(t, func(t *testing.T) {
 		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: []uint64{testScore}, Rules: rules, Tune: func(p *pb.Params) { p.Cost = 16 }}))
 		usual := uint64(unitsPerMs * r.until(working).GetParams().GetWorkMs())
@@ -150,7 +131,7 @@ func (c lateOutage) play(t *testing.T, rules uint32, fault func(*record, time.Du
 		if c.restarts {
 			h.stop()
 		}
-		fault(r, c.outage)
+		r.crash(c.outage)
 		if c.restarts {
 			r.start(0, plan, oneCore) // the units that it has done take no time again, as if they were saved
 		}

@@ -34,7 +34,8 @@ type record struct {
 	clock   clock
 	down    bool
 	// notes came in time for the next seal, and are not logged yet.
-	notes []*pb.Claim
+	notes   []*pb.Claim
+	notedAt map[*pb.Claim]time.Time
 }
 
 func newRecord(tb testing.TB, weights ...uint64) *record {
@@ -46,7 +47,7 @@ func tunedRecord(tb testing.TB, tune func(*pb.Params), weights ...uint64) *recor
 }
 
 func serve(tb testing.TB, net *ledgertest.Net) *record {
-	r := &record{tb: tb, net: net, changed: make(chan struct{}), clock: clock{net.Now, time.Now()}}
+	r := &record{tb: tb, net: net, changed: make(chan struct{}), notedAt: map[*pb.Claim]time.Time{}, clock: clock{net.Now, time.Now()}}
 	r.seals = &Seals{verify: r.verifySeal, verifySigned: verifyStandIn}
 	done := make(chan struct{})
 	go func() {
@@ -95,9 +96,13 @@ func (r *record) outage(length time.Duration) {
 	})
 }
 
-// crash is an outage in which the keepers lose their notes.
+// crash is an outage in which the keepers lose the notes that are not on their disks yet.
 func (r *record) crash(length time.Duration) {
-	r.write(func() { r.down, r.notes = true, nil })
+	const toDisk = 20 * time.Millisecond
+	r.write(func() {
+		r.down = true
+		r.notes = slices.DeleteFunc(r.notes, func(c *pb.Claim) bool { return time.Since(r.notedAt[c]) < toDisk })
+	})
 	r.outage(length)
 }
 
@@ -216,7 +221,7 @@ func (r *record) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb.Pos
 func (r *record) PostNote(_ context.Context, q *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
 	r.read(func() {
 		if !r.down && r.clock.now() <= r.net.View().Summary().GetSealAt() {
-			r.notes = append(r.notes, q.GetClaim())
+			r.notes, r.notedAt[q.GetClaim()] = append(r.notes, q.GetClaim()), time.Now()
 		}
 	})
 	return new(pb.PostNoteResponse), nil
