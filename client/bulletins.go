@@ -88,6 +88,8 @@ type subscription struct {
 	forHost  bool
 	// idle is set while the rules have no bulletins.
 	idle atomic.Bool
+	// failures counts the tries at a stream that have ended.
+	failures atomic.Int64
 
 	mu     sync.Mutex
 	newest Bulletin
@@ -173,6 +175,8 @@ func (s *subscription) keepStream(ctx context.Context) {
 			s.follow(ctx, e)
 			s.leave(e)
 		}
+		s.failures.Add(1)
+		s.onChange.Fire()
 		if time.Since(openedAt) > bulletinBeat+staleAfter {
 			pauses.Reset()
 		}

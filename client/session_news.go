@@ -95,7 +95,7 @@ func beginsWork(was, e *pb.Epoch) bool {
 func (s *HostSession) look(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	newest, alive := s.news.await(ctx, 0, nil)
 	// At the start the streams are opened beside the first look.
-	if !alive && s.known.Load() != nil {
+	if !alive && !s.news.isOpening() {
 		return s.lookAtAll(ctx, r)
 	}
 	if revision := newest.News.GetEpoch().GetRevision(); r.GetAfterRevision() < revision {
@@ -108,11 +108,6 @@ func (s *HostSession) look(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 	})
 	if err != nil {
 		return nil, err
-	}
-	if !alive && protocol.RulesOf(agreed.GetEpoch()) >= protocol.Version7 {
-		opening, stop := context.WithTimeout(ctx, catchUpWait)
-		s.news.awaitLife(opening)
-		stop()
 	}
 	fits := func(b Bulletin) bool { return stageOf(b.News.GetEpoch()) == stageOf(agreed.GetEpoch()) }
 	b, alive := s.news.await(ctx, catchUpWait, fits)
@@ -164,16 +159,18 @@ func (s *HostSession) asWatched(b Bulletin) *pb.WatchResponse {
 	return answer
 }
 
-// await returns the newest bulletin once it is the wanted one, or after a wait. It returns at once if no stream is alive.
+// await returns the newest bulletin once it is the wanted one, or after a wait. It returns at once if no stream is alive, or on its first try.
 func (s *subscription) await(ctx context.Context, wait time.Duration, wanted func(Bulletin) bool) (_ Bulletin, alive bool) {
 	for end := time.Now().Add(wait); ; {
 		changed := s.onChange.Wait()
 		b, alive := s.latest()
-		if !alive || !time.Now().Before(end) || wanted(b) || !wake.Sleep(ctx, time.Until(end), changed) {
+		if !alive && !s.isOpening() || !time.Now().Before(end) || alive && wanted(b) || !wake.Sleep(ctx, time.Until(end), changed) {
 			return b, alive
 		}
 	}
 }
+
+func (s *subscription) isOpening() bool { return s.failures.Load() < bulletinStreams }
 
 // awaitLife returns once a stream is alive.
 func (s *subscription) awaitLife(ctx context.Context) {

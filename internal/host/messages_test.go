@@ -48,7 +48,7 @@ func TestInACalmEpochAHostSendsFewMessages(t *testing.T) {
 		defer mu.Unlock()
 		delete(messages, "ReadClocks") // the streams' upkeep: one in 30 to 40 minutes
 		want := map[string]int{"PostClaim": 3, "PostNote": 2, "PostOpening": 1, "GetBriefs": 1, "PostBallot": 1, "Watch": 2}
-		if !maps.Equal(messages, want) || copies > 4 {
+		if !maps.Equal(messages, want) || copies > 6 {
 			t.Errorf("it sent %v, and %d copies", messages, copies)
 		}
 	})
