@@ -199,6 +199,7 @@ func (b *batcher) send(batch []queued) {
 		request.Questions[i] = t.question
 	}
 	start := time.Now()
+	u.usedAt.Store(&start)
 	err := b.forward(u, request, finish)
 	b.took.Store(int64(time.Since(start)))
 	if err != nil && !connect.IsWireError(err) && !errors.Is(err, errOvertaken) {

@@ -25,7 +25,8 @@ import (
 )
 
 const (
-	probeEvery = 200 * time.Millisecond
+	// A relay probes each keeper every probeEvery, or every quietProbeEvery once it has had nothing to pass on for that long.
+	probeEvery, quietProbeEvery = 200 * time.Millisecond, 2 * time.Second
 	// silenceLimit is how long a keeper may send nothing at all before its batches go to the others.
 	silenceLimit = 1500 * time.Millisecond
 	// dialLimit bounds a handshake, and the wait for the answer to a ping.
@@ -63,6 +64,8 @@ type uplink struct {
 	known atomic.Int32
 	// underWay counts the questions that it has been sent and has not answered.
 	underWay atomic.Int64
+	// usedAt is when it was last sent a batch, and openProbeAt a probe that it has not answered yet.
+	usedAt, openProbeAt atomic.Pointer[time.Time]
 	// latest has, for each kind, the batch that it last began to answer. slowAt is when one was last overtaken.
 	latest [len(batcherLimits)]atomic.Pointer[timing]
 	slowAt atomic.Pointer[time.Time]
@@ -132,10 +135,34 @@ func (r *Relay) newUplink(ctx context.Context, keeper *pb.Keeper) *uplink {
 		defer pages.CloseIdleConnections()
 		for ctx.Err() == nil {
 			r.compareProbe(ctx, u)
-			wake.Tick(ctx, probeEvery, nil)
+			r.awaitProbe(ctx)
 		}
 	})
 	return u
+}
+
+// awaitProbe waits until the next probe is due. Probes are most of what an idle relay costs itself and the keepers.
+func (r *Relay) awaitProbe(ctx context.Context) {
+	latest := time.Now().Add(quietProbeEvery - probeEvery)
+	for wake.Tick(ctx, probeEvery, nil) {
+		if !r.isQuiet() || time.Now().After(latest) {
+			return
+		}
+	}
+}
+
+// isQuiet reports whether no client would gain by a probe: no question has lately
+// gone to a keeper, all were sound, and the feed is on time and has what two keepers have signed.
+func (r *Relay) isQuiet() bool {
+	fed, signed := r.state.Load(), r.signers.Board.Latest()
+	feedIsSound := signed != nil && signed.News.GetEpoch().GetRevision() == fed.epoch.GetRevision() &&
+		time.Since(fed.fedAt) < envelope.FeedBeat+probeEvery/2 && time.Since(fed.revisedAt) > quietProbeEvery
+	isInUse := func(u *uplink) bool {
+		usedAt, probedAt := u.usedAt.Load(), u.openProbeAt.Load()
+		probeIsLate := probedAt != nil && time.Since(*probedAt) > probeEvery/2
+		return !u.fit() || probeIsLate || u.underWay.Load() > 0 || usedAt != nil && time.Since(*usedAt) < quietProbeEvery
+	}
+	return feedIsSound && !slices.ContainsFunc(*r.keepers.Load(), isInUse)
 }
 
 // newHTTPClient returns a client whose dials outlast the calls that begin them, so a later probe finds the connection.
@@ -195,7 +222,9 @@ func (r *Relay) compareProbe(ctx context.Context, u *uplink) {
 			r.passOverIfMost(u, func(other *uplink) bool { return sentAfter(other.answered.Load(), sentAt) })
 		}
 	})
+	u.openProbeAt.Store(&sentAt)
 	silent := u.probe(ctx)
+	u.openProbeAt.Store(nil)
 	late.Stop()
 	if !silent && u.condition() != unreachable {
 		u.answered.Store(&timing{sentAt: sentAt})
