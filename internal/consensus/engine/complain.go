@@ -12,7 +12,7 @@ const (
 	recentTicks = 3 * beatTicks
 	// commitTicks is how long a view may commit nothing that it has begun on or taken.
 	commitTicks = 2 * second
-	// Time does not count while bytes arrive or disks are slow. A faulty leader can drip bytes, so that lasts for pauseTicks at most.
+	// Time does not count while a base arrives, the log is full or disks are slow. A faulty leader can feign some of that, so it lasts for pauseTicks at most.
 	pauseTicks = 8 * second
 	// No other leader could do with fewer round trips and writes. The writes allow for a change of view, and for waiting behind one another.
 	tripsACommit, writesACommit = 3, 12
@@ -97,8 +97,8 @@ func (n *Node) tickPatience() {
 	if !n.hearsQuorumOf(func(l *link) bool { return n.heardWithin(l, recentTicks) }) {
 		p.aloneTick = n.ticks
 	}
-	busy := p.committedBytes > busyBytes || slices.ContainsFunc(n.links, n.isArriving) || p.writeTicks > 0
-	if !busy {
+	awaitsBase := n.fetching.base != nil && n.isReceiving()
+	if p.committedBytes <= busyBytes && !awaitsBase && p.writeTicks == 0 {
 		p.calm++
 	}
 	if !n.hearsQuorumOf(func(l *link) bool { return l == n.self || l.beat.Committed >= n.chain.base() }) {
@@ -261,7 +261,8 @@ func (n *Node) findGrievance() string {
 func (n *Node) isToBlame(leader *link) bool {
 	v := &n.view
 	isPassedOver := func(p *pending) bool {
-		return p.reminded != nil && !p.isLarge() && max(p.reminded.tick, v.enteredTick)+second < v.committedTick
+		isOffered := n.isTaken(p.Item) || len(v.waiting) > 0
+		return p.reminded != nil && !p.isLarge() && !isOffered && max(p.reminded.tick, v.enteredTick)+second < v.committedTick
 	}
 	isPlain := n.self.standing == Current && slices.ContainsFunc(n.pool.items, isPassedOver) || v.grievance != "" && v.grievance == v.refusal
 	return isPlain && leader != n.self && n.isFitToLead(leader) && n.ticks-leader.hitchTick > steadyTicks

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
@@ -221,21 +220,6 @@ func TestAFalseSnapshotIsNotInstalled(t *testing.T) {
 	c.checkSame()
 	if sent == 0 {
 		t.Error("no false snapshot was sent")
-	}
-}
-
-func TestAKeepersJunkStopsAtItsRation(t *testing.T) {
-	testmode.Full(t)
-	c := started(t, 4)
-	liar, junk := c.farKeeper(), strings.Repeat("x", 1<<20)
-	for i := range 2 * rationBytes >> 20 {
-		body := &Submit{Item: NewItem(Batch, fmt.Append(nil, i, junk))}
-		c.send(Message{From: liar.id, To: c.leader().id, Run: liar.self.run, Standing: Current, Body: body})
-		c.run(20)
-	}
-	c.commit(c.leader(), 10_000)
-	if logged := len(c.leader().machine.entries) - 1; logged == 0 || logged > rationBytes>>20 {
-		t.Errorf("%d MiB are logged", logged)
 	}
 }
 

@@ -238,7 +238,7 @@ func (n *Node) tickFetching() {
 		if ask.Items[0] != f.missing {
 			f.missing, f.missingTick = ask.Items[0], n.ticks
 		}
-		waited, busy := n.ticks-f.missingTick, slices.ContainsFunc(n.links, n.isArriving)
+		waited, busy := n.ticks-f.missingTick, n.isReceiving()
 		wouldQueue := f.commit == nil && f.source == n.viewLeader() && n.isArriving(n.link(f.source))
 		if waited < graceTicks-1 || busy && waited < second || wouldQueue && waited < pauseTicks/2 {
 			return

@@ -118,4 +118,7 @@ func (n *Node) haltOnFork(g voting.Generation, other voting.Certificate) {
 		err = fmt.Errorf("%w; keepers %v signed for both, so one of them is faulty or had an old disk", err, both)
 	}
 	n.halt(err)
+	if len(both) > 0 && errors.Is(n.err, ErrForked) {
+		n.err = err
+	}
 }

@@ -100,6 +100,10 @@ func TestRunnerRefusesWithoutAQuorum(t *testing.T) {
 		if err := leader.Propose([]byte("b")); !errors.Is(err, consensus.ErrNoLeader) {
 			t.Errorf("a proposal gave %v", err)
 		}
+		leader.stop()
+		if err := leader.Propose([]byte("c")); !errors.Is(err, consensus.ErrStopped) {
+			t.Errorf("a proposal after the end gave %v", err)
+		}
 	})
 }
 
@@ -197,6 +201,20 @@ func TestADamagedEntryHaltsTheKeeperAndNamesTheFile(t *testing.T) {
 			t.Errorf("the start gave %v", err)
 		}
 	})
+}
+
+func TestAnEntryOfAnUnknownFormatKeepsItsKeeperFromStarting(t *testing.T) {
+	log, err := wal.Open(memdisk.New(), wal.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ids := []uint64{1}
+	if err := errors.Join(Bootstrap(log, ids), log.Write(2, [][]byte{append([]byte{99}, "from a newer version"...)}, log.Meta())); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := NewRunner(consensus.Config{ID: 1, Members: ids, Keys: keys(1), Log: log}); err == nil || !strings.Contains(err.Error(), "unknown format") {
+		t.Errorf("the start gave %v", err)
+	}
 }
 
 func TestBootstrapRefusesBadMembers(t *testing.T) {

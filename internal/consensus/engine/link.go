@@ -19,7 +19,7 @@ type link struct {
 	standing Standing
 	// arrivingTick is when part of a long message last came, or zero.
 	heardTick, arrivingTick int64
-	// hitchTick is when a beat last came late or said that its keeper could not stamp, or when a view that it led last stalled.
+	// hitchTick is when the run began, a beat last came late or said that its keeper could not stamp, or when a view that it led last stalled.
 	hitchTick int64
 	// tripMs is the round trip that its last beat showed.
 	tripMs int64
@@ -111,7 +111,7 @@ func (n *Node) hearsQuorumOf(fits func(*link) bool) bool {
 func (n *Node) hear(from *link, m Message) {
 	isNew := from.run != m.Run
 	if isNew {
-		*from = link{id: from.id, reputation: from.reputation, run: m.Run}
+		*from = link{id: from.id, reputation: from.reputation, run: m.Run, hitchTick: n.ticks}
 		n.time.Forget(from.id)
 		n.pace.Meet(from.id)
 	}
@@ -138,6 +138,8 @@ func (n *Node) Arriving(from uint64) {
 func (n *Node) isArriving(l *link) bool {
 	return l.arrivingTick != 0 && n.ticks-l.arrivingTick <= second/2
 }
+
+func (n *Node) isReceiving() bool { return slices.ContainsFunc(n.links, n.isArriving) }
 
 // isMember reports whether a keeper votes, or is being filled so that it can.
 func (n *Node) isMember(id uint64) bool {

@@ -243,6 +243,7 @@ func (n *Node) Step(m Message) { // guard: node-step
 	from := n.link(m.From)
 	if beat, is := m.Body.(*Beat); is && n.err != nil {
 		from.beat = *beat
+		n.compareHistories(from) // a commit may yet show who is to blame
 	}
 	if from == n.self || n.err != nil {
 		return

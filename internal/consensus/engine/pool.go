@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -67,6 +68,9 @@ type pending struct {
 	spread *moment
 }
 
+// dueSince takes an item that the leader has been reminded of.
+func (p *pending) dueSince() moment { return p.reminded.later(*cmp.Or(p.spread, p.reminded)) }
+
 type pool struct {
 	items  []*pending // in the order in which they came
 	byHash map[voting.Digest]*pending
@@ -74,6 +78,8 @@ type pool struct {
 	rejoins int
 	// changed is set unless the leader has found no batch to offer since the last one came.
 	changed bool
+	// toldHoldings is set while the others were last told of some large item.
+	toldHoldings bool
 	// refilled counts the bytes by which each ration has been refilled.
 	refilled int64
 }
@@ -227,13 +233,14 @@ func (n *Node) isReminderDue(p *pending) bool {
 	if p.reminded != nil && 2*waited < p.waits.tick-max(p.reminded.tick, n.patience.led.tick) {
 		return false
 	}
-	return n.patience.calm-p.waits.calm >= remindTicks || waited >= remindAnywayTicks
+	mayBeOnItsWay := p.isLarge() && n.isReceiving()
+	return n.patience.calm-p.waits.calm >= remindTicks && !mayBeOnItsWay || waited >= remindAnywayTicks
 }
 
 // noteReminder drops the item instead, if it is given up, or this keeper has passed on too much for its sender.
 func (n *Node) noteReminder(p *pending) bool {
 	p.waits = n.moment()
-	if p.reminded != nil && n.isOverdue(*p.reminded, abandonTicks) {
+	if p.reminded != nil && n.isOverdue(p.dueSince(), abandonTicks) {
 		n.pool.drop(p.digest)
 		return false
 	}
@@ -271,8 +278,11 @@ func (n *Node) isCensoredAt(doublings uint) bool {
 		if p.Kind == Rejoin {
 			ticks += closingTicks // guard: rejoin-waits-its-turn
 		}
+		if p.isLarge() {
+			ticks += n.spreadTicks()
+		}
 		needsTime := p.Kind == Batch && !n.time.Agreed() // no other leader could stamp it either
-		return p.reminded != nil && p.spread != nil && !needsTime && n.isOverdueAt(doublings, p.reminded.later(*p.spread), ticks)
+		return p.reminded != nil && p.spread != nil && !needsTime && n.isOverdueAt(doublings, p.dueSince(), ticks)
 	})
 }
 

@@ -28,6 +28,8 @@ type reads struct {
 	// bare is a round that only a bare majority has confirmed, since bareTick.
 	bare     uint64
 	bareTick int64
+	// givenUp is the last round that ended on a bare majority. A keeper that has confirmed none since is not waited for.
+	givenUp uint64
 	// unapplied are confirmed rounds, oldest first.
 	unapplied []confirmation
 }
@@ -125,7 +127,8 @@ func (n *Node) confirmedRound() uint64 {
 	r, g := &n.reads, n.state.Generation
 	round := n.roundOf(g.Majority(), n.confirmedBy) // guard: read-needs-majority
 	mayAnswer := func(l *link) bool {
-		return l.standing >= Vouched && n.heardWithin(l, recentTicks) && l.tripTicks() <= n.patience.tripTicks+lastWordTicks
+		isNear := n.heardWithin(l, recentTicks) && l.tripTicks() <= n.patience.tripTicks+lastWordTicks
+		return l.standing >= Vouched && isNear && l.inquiry.confirmed >= r.givenUp
 	}
 	if len(g.Roster)%2 == 0 || n.count(g.Roster, mayAnswer) <= g.Majority() {
 		return round
@@ -134,6 +137,7 @@ func (n *Node) confirmedRound() uint64 {
 		r.bare, r.bareTick = round, n.ticks
 	}
 	if n.ticks-r.bareTick >= lastWordTicks {
+		r.givenUp = r.bare
 		return r.bare
 	}
 	return n.roundOf(g.Majority()+1, n.confirmedBy) // guard: read-hears-one-more

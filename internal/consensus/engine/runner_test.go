@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
@@ -20,6 +23,7 @@ import (
 type sharedMachine struct {
 	sync.Mutex
 	machine
+	prepared atomic.Int32
 }
 
 func (m *sharedMachine) Apply(e consensus.Entry) error {
@@ -37,53 +41,160 @@ func (m *sharedMachine) applied() []string {
 	return slices.Clone(m.entries)
 }
 
+func (m *sharedMachine) Restore(index uint64, state []byte) error {
+	m.Lock()
+	defer m.Unlock()
+	return m.machine.Restore(index, state)
+}
+
+func (m *sharedMachine) Prepare(context.Context, uint64, []byte) error {
+	m.prepared.Add(1)
+	return nil
+}
+
+func (m *sharedMachine) snapshot() (index uint64, state []byte) {
+	m.Lock()
+	defer m.Unlock()
+	return m.index, m.state()
+}
+
 type process struct {
 	*Runner
 	disk    *memdisk.Disk
 	machine *sharedMachine
 	inbox   *wake.Queue[func()]
 	ended   chan error
+	cancel  context.CancelFunc
 }
 
-// runFour starts four runners in the test's virtual time, which refuse the batch "unbearable".
-func runFour(t *testing.T) []*process {
-	ids := []uint64{1, 2, 3, 4}
-	all := make([]*process, len(ids))
-	for i, id := range ids {
-		p := &process{disk: memdisk.New(), machine: &sharedMachine{machine: machine{founded: ids}}, inbox: wake.NewQueue[func()](), ended: make(chan error, 1)}
-		log, err := wal.Open(p.disk, wal.Options{})
-		if err == nil {
-			err = Bootstrap(log, ids)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		p.Runner, err = NewRunner(consensus.Config{
-			ID: id, Members: ids, Keys: keys(id), Log: log, Machine: p.machine,
-			ReadAhead: func(e consensus.Entry) any { return e.Index },
-			CheckProposal: func(data []byte) error {
-				return map[string]error{"unbearable": errMalformed}[string(data)]
-			},
-			Send: func(to uint64, data []byte, _ bool) { all[to-1].inbox.Push(func() { all[to-1].Deliver(id, data) }) },
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		all[i] = p
+func (p *process) stop() {
+	p.cancel()
+	synctest.Wait()
+}
+
+// farm runs runners in the test's virtual time. They refuse the batch "unbearable".
+type farm struct {
+	t       *testing.T
+	founded []uint64
+	running sync.Map // of *process, by ID
+}
+
+// start runs a keeper on a new disk, which is empty unless it founds the record.
+func (f *farm) start(id uint64, named []uint64, founds bool) *process {
+	p := &process{disk: memdisk.New(), machine: &sharedMachine{machine: machine{founded: f.founded}}, inbox: wake.NewQueue[func()](), ended: make(chan error, 1)}
+	log, err := wal.Open(p.disk, wal.Options{})
+	if err == nil && founds {
+		err = Bootstrap(log, f.founded)
 	}
-	for _, p := range all {
-		go func() { p.ended <- p.Run(t.Context()) }()
-		go func() {
-			_ = p.inbox.Serve(t.Context(), func(deliveries []func()) error {
-				for _, deliver := range deliveries {
-					deliver()
-				}
-				return nil
-			})
-		}()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	p.Runner, err = NewRunner(consensus.Config{
+		ID: id, Members: named, Keys: keys(id), Log: log, Machine: p.machine,
+		ReadAhead: func(e consensus.Entry) any { return e.Index },
+		CheckProposal: func(data []byte) error {
+			return map[string]error{"unbearable": errMalformed}[string(data)]
+		},
+		Send: func(to uint64, data []byte, _ bool) {
+			if other, found := f.running.Load(to); found {
+				other.(*process).inbox.Push(func() { other.(*process).Deliver(id, data) })
+			}
+		},
+	})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(f.t.Context())
+	p.cancel = cancel
+	f.running.Store(id, p)
+	go func() { p.ended <- p.Run(ctx) }()
+	go func() {
+		_ = p.inbox.Serve(ctx, func(deliveries []func()) error {
+			for _, deliver := range deliveries {
+				deliver()
+			}
+			return nil
+		})
+	}()
+	return p
+}
+
+func newFarm(t *testing.T, ids ...uint64) (f *farm, all []*process) {
+	f = &farm{t: t, founded: ids}
+	for _, id := range ids {
+		all = append(all, f.start(id, ids, true))
 	}
 	time.Sleep(3 * time.Second)
+	return f, all
+}
+
+func runFour(t *testing.T) []*process {
+	_, all := newFarm(t, 1, 2, 3, 4)
 	return all
+}
+
+func (f *farm) commit(p *process, text string) {
+	f.t.Helper()
+	err := p.Propose([]byte(text))
+	time.Sleep(time.Second)
+	if err != nil || !slices.Contains(p.machine.applied(), text) {
+		f.t.Fatalf("keeper %d has not committed %q: %v, %+v", p.cfg.ID, text, err, p.Status())
+	}
+}
+
+func (f *farm) compact(all []*process) {
+	for _, p := range all {
+		if err := p.Compact(p.machine.snapshot()); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	time.Sleep(time.Second)
+}
+
+func TestRunnerRefillsAWipedKeeperAcrossCompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, all := newFarm(t, 1, 2, 3)
+		victim := all[0].Status().Leader%3 + 1
+		f.commit(all[0], "old")
+		f.compact(all)
+		f.commit(all[0], "new")
+		all[victim-1].stop()
+		p := f.start(victim, f.founded, false)
+		if err := p.Barrier(t.Context()); !errors.Is(err, consensus.ErrRecovering) {
+			t.Errorf("an empty keeper's read gave %v", err)
+		}
+		time.Sleep(3 * time.Second)
+		if err := p.Barrier(t.Context()); err != nil || !slices.Equal(p.machine.applied(), []string{"old", "new"}) || p.machine.prepared.Load() != 1 {
+			t.Errorf("after a read that gave %v, it holds %q from %d transfers", err, p.machine.applied(), p.machine.prepared.Load())
+		}
+	})
+}
+
+func TestRunnerReplacesTheLeaderWithANewKeeper(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, all := newFarm(t, 1, 2, 3)
+		leader := all[all[0].Status().Leader-1]
+		f.commit(leader, "before")
+		f.compact(all)
+		staying := slices.DeleteFunc(all, func(p *process) bool { return p == leader })
+		wanted := consensus.Members{Voters: []uint64{staying[0].cfg.ID, staying[1].cfg.ID, 9}}
+		newcomer := f.start(9, wanted.Voters, false)
+		f.commit(leader, fmt.Sprint("voters ", wanted.Voters[0], wanted.Voters[1], 9))
+		go func() { _ = leader.ChangeMembers(t.Context(), wanted) }() // it may never learn that it is out
+		var changes errgroup.Group
+		for _, p := range append(staying, newcomer) {
+			changes.Go(func() error { return p.ChangeMembers(t.Context(), wanted) })
+		}
+		if err := changes.Wait(); err != nil {
+			t.Fatal(err)
+		}
+		leader.stop()
+		staying[0].stop()
+		f.commit(newcomer, "after")
+		if s := newcomer.Status(); newcomer.machine.applied()[0] != "before" || !slices.Equal(s.Members, wanted.Voters) {
+			t.Errorf("the new keeper has %+v", s)
+		}
+	})
 }
 
 func TestRunnersCommitReadAndCompact(t *testing.T) {

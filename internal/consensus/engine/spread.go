@@ -24,11 +24,11 @@ func (n *Node) holdings() *Holds {
 	return m
 }
 
-// takeHolds keeps the earlier word on items that are still in this pool, since the sender may have committed them first.
+// takeHolds keeps the earlier word on items that are in a block, since the sender may have committed them first.
 func (n *Node) takeHolds(from *link, m *Holds) {
 	holds := map[voting.Digest]bool{}
 	for digest := range from.holds {
-		if n.pool.byHash[digest] != nil {
+		if p := n.pool.byHash[digest]; p != nil && n.isTaken(p.Item) {
 			holds[digest] = true
 		}
 	}
@@ -54,14 +54,26 @@ func (n *Node) holdersAmong(ids []uint64, p *pending) []uint64 {
 
 // tickSpread repeats this keeper's holdings, and notes which large items a majority has come to hold.
 func (n *Node) tickSpread() {
-	if held := n.holdings(); len(held.Items) > 0 && n.ticks%beatTicks == 1 {
-		n.broadcast(held) // guard: repeat-holdings
+	if n.ticks%beatTicks == 1 {
+		held := n.holdings()
+		if len(held.Items) > 0 || n.pool.toldHoldings {
+			n.broadcast(held) // guard: repeat-holdings
+		}
+		n.pool.toldHoldings = len(held.Items) > 0
 	}
 	for _, p := range n.pool.items {
 		if p.spread == nil && len(n.holdersAmong(n.roster(), p)) >= n.state.Generation.Majority() {
 			p.spread = new(n.moment())
 		}
 	}
+}
+
+// spreadTicks is how much longer the leader may take over a large item while bytes arrive. It may have yet to get the item, or wait for other keepers to.
+func (n *Node) spreadTicks() int64 {
+	if n.isReceiving() {
+		return pauseTicks
+	}
+	return 0
 }
 
 // offerable yields the items that no block has yet: the small ones, so that no burst holds them up,

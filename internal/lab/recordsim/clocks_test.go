@@ -364,11 +364,7 @@ func TestTheRecordGoesOnIfOnlyItsLeaderRemembersFastClocks(t *testing.T) {
 	c.propose(1, "x")
 	c.skew(0, c.ids...)
 	c.start(2)
-	c.partition()
-	c.lose(nil)
-	for _, id := range c.ids {
-		c.commit(id)
-	}
+	c.expectSurvival()
 }
 
 func TestOneKeepersCountOfALongOutageIsNotFollowed(t *testing.T) {

@@ -153,6 +153,16 @@ func TestTwoBadLinksDeposeNoLeader(t *testing.T) {
 	c.expectNoAccusation()
 }
 
+func TestALeaderThatRestartsIsNotBlamedForWhatItLost(t *testing.T) {
+	c := running(t, 5)
+	c.censorWord("lost")
+	c.offer(2, "lost")
+	c.keepProposing(1750, 3)
+	c.start(1)
+	c.keepProposing(2*second, 3)
+	c.expectNoAccusation()
+}
+
 func TestLateOffersOfALeaderThatHasGoneAccuseNobody(t *testing.T) {
 	c := running(t, 3)
 	release := c.hold(from(1).and(is[*engine.Offer]))
@@ -262,7 +272,15 @@ func TestKeepersThatCannotCommitSaySoAndKeepTheirProposals(t *testing.T) {
 
 func TestReadsLoseNoTimeWithAMinority(t *testing.T) {
 	const reads = 200
-	c := running(t, 6)
+	c, inquiries := running(t, 6), 0
+	c.lose(func(m engine.Message) bool {
+		inquiries += btoi(is[*engine.Inquiry](m))
+		return false
+	})
+	for range reads {
+		c.readMs(1)
+	}
+	c.want(inquiries <= reads*(len(c.ids)-1), "%d reads took %d inquiries", reads, inquiries)
 	for _, pair := range [][]uint64{{2, 3}, {4, 5}} {
 		c.partition(pair)
 		var lostMs int64

@@ -53,13 +53,13 @@ func TestALeaderThatDropsProposalsIsDeposed(t *testing.T) {
 }
 
 func TestALeaderThatDropsProposalsBySenderHoldsNoneBack(t *testing.T) {
-	const spareOfASafePostMs = 1500
-	for _, count := range []int{5, 6} {
+	// Among three, no third keeper passes them on, so the leader must be replaced.
+	for count, mostMs := range map[int]int64{3: 6 * second, 5: 1500, 6: 1500} {
 		for _, itemOf := range []func(string) string{small, large} {
 			c := lying(t, count)
 			c.lose(from(2, 3).and(to(1)).and(is[*engine.Submit]))
 			tookMs := c.insist(minute, itemOf, 2, 3)
-			c.want(tookMs <= spareOfASafePostMs, "%d keepers took %d ms over proposals of %d bytes", count, tookMs, len(itemOf("")))
+			c.want(tookMs <= mostMs, "%d keepers took %d ms over proposals of %d bytes", count, tookMs, len(itemOf("")))
 		}
 	}
 }
@@ -103,13 +103,37 @@ func TestALeaderThatFeignsSlownessIsSoonRelieved(t *testing.T) {
 	}
 }
 
+func TestALeaderThatFeignsSlownessAndPassesSomeProposalsIsDeposed(t *testing.T) {
+	for mostMs, itemOf := range map[int64]func(string) string{3 * second: small, 12 * second: large} {
+		c := lying(t, 5)
+		c.censorWord("claim")
+		c.lie(drips)
+		c.repeat(tickMs, c.liar.scheme)
+		c.offer(2, itemOf("claim 2"))
+		c.offer(3, itemOf("claim 3"))
+		c.keepProposing(mostMs, 2, 3)
+		c.want(!c.leads(1), "it still leads after %d ms", mostMs)
+	}
+}
+
 func TestALeaderThatCommitsEverythingLateIsDeposed(t *testing.T) {
-	c := lying(t, 5)
-	c.delay(20*second, to(1).and(is[*engine.Submit]))
-	c.lie(drips)
-	c.repeat(tickMs, c.liar.scheme)
-	c.keepProposing(20*second, 2, 3)
-	c.want(!c.leads(1), "it still leads")
+	for name, delayAt := range map[string]func(nowMs int64) int64{
+		"each after 20 s":   func(int64) int64 { return 20 * second },
+		"all once a minute": func(nowMs int64) int64 { return minute - nowMs%minute },
+	} {
+		c := lying(t, 5)
+		c.lose(func(m engine.Message) bool {
+			isHeld := m.To == 1 && is[*engine.Submit](m)
+			if isHeld {
+				c.deliverAfter(delayAt(c.nowMs), m)
+			}
+			return isHeld
+		})
+		c.lie(drips)
+		c.repeat(tickMs, c.liar.scheme)
+		c.keepProposing(20*second, 2, 3)
+		c.want(!c.leads(1), "a leader that commits %s still leads", name)
+	}
 }
 
 func TestALeaderThatClosesWithoutEndGainsNoTime(t *testing.T) {
@@ -189,6 +213,24 @@ func TestAFlawedBlockIsNotCommittedAndItsLeaderGoes(t *testing.T) {
 	}
 }
 
+func TestALeaderThatStampsAheadIsDeposedAndStaysOut(t *testing.T) {
+	testmode.Full(t)
+	for _, count := range []int{3, 5, 6} {
+		c := lying(t, count)
+		elections := c.elections()
+		c.lie(withholdsOffers, signsEverything, campaigns, opensFreely)
+		for i := range 300 {
+			if s := c.at(2).State(); s.Generation.LeaderOf(s.View) == 1 {
+				c.forge(c.ids[1:], c.trueMs()+1<<35, batch(fmt.Sprint("ahead ", i)))
+			}
+			c.propose(2, fmt.Sprint("x", i))
+			c.run(80)
+		}
+		c.want(c.elections() == elections+1 && c.has(2, "x0"), "%d elections among %d", c.elections()-elections, count)
+		c.expectTrueStamp(2)
+	}
+}
+
 func TestALeaderCannotCreepAhead(t *testing.T) {
 	c := lying(t, 5)
 	c.lie(withholdsOffers)
@@ -222,18 +264,39 @@ func TestAFollowerCausesNoElectionAndHoldsNothingUp(t *testing.T) {
 			elections, height := c.elections(), c.history.latest().height
 			c.lie(name)
 			c.repeat(tickMs, c.liar.scheme)
-			for i := range 50 {
+			const rounds = 200
+			for i := range rounds {
 				c.run(80)
 				c.propose(3, fmt.Sprint("x", i))
 			}
 			c.run(200)
-			for i := range 50 {
+			for i := range rounds {
 				c.want(c.has(3, fmt.Sprint("x", i)), "proposal %d is late", i)
 			}
-			first, next := c.readMs(3), c.readMs(4)
+			first, next := c.readMs(3), c.readMs(3)
 			c.want(c.elections() == elections && c.history.latest().height > height, "%d elections", c.elections()-elections)
-			c.want(max(first, next) <= 1100, "reads took %d and %d ms of virtual time", first, next)
+			c.want(first <= 1100 && next <= 10, "reads took %d and %d ms of virtual time", first, next)
 		})
+	}
+}
+
+// Among three, a read waits for every keeper.
+func TestAFollowerHoldsUpOneReadAtMost(t *testing.T) {
+	for name, lie := range map[string]func(*engine.Extent){
+		"a false lock":       func(e *engine.Extent) { e.Lock.Index += 1000 },
+		"a later view":       func(e *engine.Extent) { e.Lock.View++ },
+		"a later generation": func(e *engine.Extent) { e.Generation++ },
+		"another round":      func(e *engine.Extent) { e.Round = 0 },
+	} {
+		c := running(t, 3)
+		c.lose(func(m engine.Message) bool {
+			if extent, is := m.Body.(*engine.Extent); is && m.From == 3 {
+				lie(extent)
+			}
+			return false
+		})
+		first, next := c.readMs(2), c.readMs(2)
+		c.want(first <= 1100 && next <= 10, "with %s, reads took %d and %d ms of virtual time", name, first, next)
 	}
 }
 
@@ -294,7 +357,7 @@ func TestALeaderThatCommitsTwoHistoriesAmongThreeOrFiveHaltsTheOthers(t *testing
 		c.run(2 * second)
 		for _, id := range c.ids[1:] {
 			halt := c.at(id).halt
-			c.want(errors.Is(halt, engine.ErrForked), "keeper %d of %d ended with %v", id, len(c.ids), halt)
+			c.want(errors.Is(halt, engine.ErrForked) && strings.Contains(halt.Error(), "keepers [1] signed for both"), "keeper %d of %d ended with %v", id, len(c.ids), halt)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package recordsim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus/engine"
@@ -219,7 +220,7 @@ func TestALeaderWhoseDiskHangsResignsAndLaterHalts(t *testing.T) {
 		k.Tick()
 	}
 	_, err := k.Output()
-	c.want(err != nil, "the node has not halted")
+	c.want(err != nil && strings.Contains(err.Error(), "no write"), "the node gave %v", err)
 }
 
 func TestALeaderWhoseDiskHangsResignsThoughTheOthersAreSlow(t *testing.T) {

@@ -1,12 +1,16 @@
 package recordsim
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
+	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
 // Keeper 3 forgets that it elected keeper 4.
@@ -131,6 +135,43 @@ func TestALoneKeeperListensForTwoSecondsAfterARestart(t *testing.T) {
 	c.keepProposing(2*second, 1)
 	c.want(!c.has(1, "1 makes 0"), "it commits before a distant keeper could tell it that its disk is old")
 	c.commit(1)
+}
+
+func TestAnEntryThatIsDamagedWhileItsKeeperRunsHaltsItAndNamesTheFile(t *testing.T) {
+	c := running(t, 1)
+	c.propose(1, "soon damaged")
+	c.commit(1)
+	c.start(1)
+	k := c.at(1)
+	names, err := k.disk.List()
+	for _, name := range names {
+		data, readErr := disk.ReadFile(k.disk, name)
+		err = errors.Join(err, readErr)
+		if at := bytes.Index(data, []byte("soon damaged")); at >= 0 {
+			file, editErr := k.disk.Edit(name)
+			c.want(editErr == nil, "%v", editErr)
+			_, editErr = file.WriteAt([]byte("now!"), int64(at))
+			err = errors.Join(err, editErr)
+		}
+	}
+	c.want(err == nil, "%v", err)
+	k.Tick()
+	_, err = k.Output()
+	c.want(err != nil && strings.Contains(err.Error(), ".segment is damaged"), "the node gave %v", err)
+}
+
+func TestAKeeperThatDropsALoggedEntryCatchesUpByASnapshot(t *testing.T) {
+	c := running(t, 3)
+	isUnbearable := func(item engine.Item) bool { return string(item.Data) == "unbearable" }
+	c.lose(func(m engine.Message) bool { return m.To == 3 && slices.ContainsFunc(m.Items(), isUnbearable) })
+	c.propose(1, "unbearable")
+	c.commit(1)
+	c.run(second)
+	c.want(!c.has(3, "unbearable"), "nothing was dropped")
+	c.compact(0)
+	c.commit(1)
+	c.compact(0)
+	c.commit(3)
 }
 
 func TestAFailedOrLostTransferIsTriedAgain(t *testing.T) {

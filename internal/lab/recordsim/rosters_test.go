@@ -28,17 +28,22 @@ func TestAJoiningKeeperIsFilledButGetsNoVote(t *testing.T) {
 
 func TestALeavingLeaderPassesOverAKeeperWhoseDiskHangs(t *testing.T) {
 	for _, hanging := range []uint64{2, 5} {
-		c := running(t, 5)
-		c.at(hanging).diskHangs = true
-		c.commitOrder(consensus.Members{Voters: []uint64{2, 3, 4, 5}})
-		lost := 0
-		for round := range 100 {
-			item := fmt.Sprint("post ", round)
-			c.offer(3, item)
-			c.run(100)
-			lost += btoi(!c.has(3, item))
+		for _, isBusy := range []bool{false, true} {
+			c := running(t, 5)
+			c.at(hanging).diskHangs = true
+			if isBusy {
+				c.propose(1, "x")
+			}
+			c.commitOrder(consensus.Members{Voters: []uint64{2, 3, 4, 5}})
+			lost := 0
+			for round := range 100 {
+				item := fmt.Sprint("post ", round)
+				c.offer(3, item)
+				c.run(100)
+				lost += btoi(!c.has(3, item))
+			}
+			c.want(c.lastOrder().ReachedIn(c.status(3)) && lost <= 15, "beside keeper %d, %d of 100 posts were late", hanging, lost)
 		}
-		c.want(c.lastOrder().ReachedIn(c.status(3)) && lost <= 15, "beside keeper %d, %d of 100 posts were late", hanging, lost)
 	}
 }
 
@@ -106,13 +111,21 @@ func TestKeepersThatMissedAChangeServeInABareMajority(t *testing.T) {
 }
 
 func TestASuccessorThatMissedItsOwnPromotionCountsInABareMajority(t *testing.T) {
-	c := running(t, 3)
-	c.propose(1, "x")
-	successor := c.join()
-	c.lose(to(successor))
-	c.changeTo(1, 2, successor)
-	c.stop(1, 3)
-	c.expectSurvival()
+	for count, test := range map[int]struct{ missing, stopped []uint64 }{
+		3: {[]uint64{4}, []uint64{1, 3}},
+		5: {[]uint64{5, 6}, []uint64{1, 3, 4}},
+		6: {[]uint64{6, 7}, []uint64{1, 3, 4}},
+	} {
+		c := running(t, count)
+		c.propose(2, "x")
+		c.join()
+		c.lose(to(test.missing...))
+		c.changeTo(c.ids[1:]...)
+		c.commit(2)
+		c.stop(test.stopped...)
+		c.run(5 * second)
+		c.expectSurvival()
+	}
 }
 
 func TestKeepersThatAreTwoChangesBehindMakeNoFork(t *testing.T) {
