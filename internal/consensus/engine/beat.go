@@ -27,7 +27,7 @@ func (n *Node) sendBeat(to *link) {
 	s := &n.state
 	b := &Beat{
 		For: to.run, Time: n.time.BeatFor(to.id), Pace: n.pace.ReportFor(to.id), Runs: n.ballots.runs,
-		Generation: s.Generation.Number, View: s.View, Begun: s.Begun, Resigns: n.view.resigns,
+		Generation: s.Generation.Number, View: s.View, Begun: s.Begun, Resigns: n.view.resigns, HearsQuorum: n.isFilled() && n.hearsQuorumOf(n.isRecent),
 		Lock: s.LockHead(), Commit: s.CommitHead(), Offered: n.offeredThrough(),
 		Base: n.chain.base(), Committed: n.committed, Seal: n.snapshots.seal,
 	}

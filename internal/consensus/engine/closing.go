@@ -70,7 +70,7 @@ func (n *Node) askToRejoin() {
 	if c.rejoin.Data == nil {
 		c.rejoin = NewItem(Rejoin, encode(&n.self.run))
 	}
-	if !c.hasRejoined && (n.hearsQuorum() || n.wouldMakeQuorum()) {
+	if !c.hasRejoined && n.reachesQuorum() {
 		_ = n.submit(c.rejoin) // a pool that is full gets it at a later tick
 	}
 	if slices.Equal(c.allowed, n.roster()) {
@@ -79,12 +79,6 @@ func (n *Node) askToRejoin() {
 	if !n.isChangeDue() {
 		c.dueSince = n.moment()
 	}
-}
-
-// wouldMakeQuorum reports whether the sure keepers that this one hears are a majority with it. They may have one already, with others.
-func (n *Node) wouldMakeQuorum() bool {
-	g := n.state.Generation
-	return n.isFilled() && n.count(g.Roster, func(l *link) bool { return l == n.self || n.isLive(l) && l.standing >= Vouched }) >= g.Majority()
 }
 
 func (n *Node) noteRejoin(l Link) {

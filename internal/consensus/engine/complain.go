@@ -94,7 +94,7 @@ func (n *Node) tickPatience() {
 	if writeTicks >= p.writeTicks || n.ticks >= p.writesTick {
 		p.writeTicks, p.writesTick = writeTicks, n.ticks+2*writeTicks
 	}
-	if !n.hearsQuorumOf(func(l *link) bool { return n.heardWithin(l, recentTicks) }) {
+	if !n.hearsQuorumOf(n.isRecent) {
 		p.aloneTick = n.ticks
 	}
 	awaitsBase := n.fetching.base != nil && n.isReceiving()
@@ -201,7 +201,8 @@ func (n *Node) judgeLeader() {
 	resigns := n.viewLeader() == n.cfg.ID && n.cannotLead()
 	n.beatsDue = n.beatsDue || resigns != v.resigns
 	v.resigns, v.grievance = resigns, ""
-	if n.hearsQuorum() { // guard: complain-with-quorum
+	// A liar may say that it hears a quorum, so that word serves only against a leader that has given up.
+	if n.hearsQuorum() || n.reachesQuorum() && n.resigned(n.link(n.viewLeader())) { // guard: complain-with-quorum
 		v.grievance = n.findGrievance()
 	}
 	draft, ok := n.draft(voting.Statement{Kind: voting.Complaint, View: n.nextView()})
@@ -268,7 +269,7 @@ func (n *Node) isToBlame(leader *link) bool {
 	return isPlain && leader != n.self && n.isFitToLead(leader) && n.ticks-leader.hitchTick > steadyTicks
 }
 
-func (n *Node) mayLead(l *link) bool { return n.heardWithin(l, recentTicks) && l.standing > Empty }
+func (n *Node) mayLead(l *link) bool { return n.isRecent(l) && l.standing > Empty }
 
 func (n *Node) isFitToLead(l *link) bool {
 	clockless := l.beat.Time.Clockless || l == n.self && !n.time.Agreed()

@@ -287,7 +287,7 @@ func (n *Node) askAgainIfEager() {
 
 func (n *Node) sendAsk(ask Ask) {
 	f := &n.fetching
-	isSource := func(l *link) bool { return n.heardWithin(l, recentTicks) }
+	isSource := func(l *link) bool { return n.isRecent(l) && l.beat.Committed > 0 }
 	source := n.firstFrom(f.source, isSource)
 	if source == nil {
 		return

@@ -85,6 +85,8 @@ func (l *link) tripTicks() int64 { return l.tripMs * second / 1000 }
 
 func (n *Node) isLive(l *link) bool { return n.heardWithin(l, liveTicks) }
 
+func (n *Node) isRecent(l *link) bool { return n.heardWithin(l, recentTicks) }
+
 // count counts the keepers of a list for which something holds.
 func (n *Node) count(ids []uint64, holds func(*link) bool) (count int) {
 	for _, id := range ids {
@@ -97,6 +99,11 @@ func (n *Node) count(ids []uint64, holds func(*link) bool) (count int) {
 
 // hearsQuorum reports whether the live keepers could make a quorum.
 func (n *Node) hearsQuorum() bool { return n.hearsQuorumOf(func(*link) bool { return true }) }
+
+// reachesQuorum reports whether this keeper hears a quorum, or hears a keeper that says it does.
+func (n *Node) reachesQuorum() bool {
+	return n.hearsQuorum() || n.count(n.roster(), func(l *link) bool { return n.isRecent(l) && l.beat.HearsQuorum }) > 0
+}
 
 func (n *Node) hearsQuorumOf(fits func(*link) bool) bool {
 	g := n.state.Generation

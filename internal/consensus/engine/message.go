@@ -107,7 +107,9 @@ type Beat struct {
 	Generation, View uint64
 	Begun            bool
 	// Resigns is set by the view's leader if it cannot lead.
-	Resigns      bool
+	Resigns bool
+	// HearsQuorum is set if the sender could pass on what the receiver needs of a quorum.
+	HearsQuorum  bool
 	Lock, Commit voting.Head
 	// Offered is the index up to which the sender has the view's offers.
 	Offered uint64

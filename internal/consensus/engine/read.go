@@ -127,7 +127,7 @@ func (n *Node) confirmedRound() uint64 {
 	r, g := &n.reads, n.state.Generation
 	round := n.roundOf(g.Majority(), n.confirmedBy) // guard: read-needs-majority
 	mayAnswer := func(l *link) bool {
-		isNear := n.heardWithin(l, recentTicks) && l.tripTicks() <= n.patience.tripTicks+lastWordTicks
+		isNear := n.isRecent(l) && l.tripTicks() <= n.patience.tripTicks+lastWordTicks
 		return l.standing >= Vouched && isNear && l.inquiry.confirmed >= r.givenUp
 	}
 	if len(g.Roster)%2 == 0 || n.count(g.Roster, mayAnswer) <= g.Majority() {

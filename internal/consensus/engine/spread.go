@@ -12,11 +12,12 @@ import (
 
 func (i Item) isLarge() bool { return len(i.Data) > maxUrgentItemBytes }
 
-// holdings lists the oldest large items of each keeper that this one has in its pool.
+// holdings lists the oldest large items of each keeper that this one has in its pool, and is not about to give up.
 func (n *Node) holdings() *Holds {
 	m, listed := new(Holds), map[*link]int{}
 	for _, p := range n.pool.items {
-		if p.isLarge() && listed[p.from] < maxAskedItems/len(n.links) {
+		isLeaving := p.reminded != nil && n.isOverdue(p.dueSince(), abandonTicks-commitTicks)
+		if p.isLarge() && !isLeaving && listed[p.from] < maxAskedItems/len(n.links) {
 			listed[p.from]++
 			m.Items = append(m.Items, p.digest)
 		}

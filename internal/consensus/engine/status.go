@@ -12,10 +12,10 @@ import (
 // stalledTicks is the wait for a commit past which the record counts as stalled.
 const stalledTicks = 5 * second
 
-// Leader returns the keeper whose view has begun, or zero while this one hears no quorum or is no member.
+// Leader returns the keeper whose view has begun, or zero while this one reaches no quorum or is no member.
 // It need not hear the leader itself: the others pass its batches on, and a read asks no leader.
 func (n *Node) Leader() uint64 {
-	if !n.state.Begun || !n.isMember(n.cfg.ID) || !n.hearsQuorum() || n.viewLeader() == n.cfg.ID && n.view.ledFrom == 0 {
+	if !n.state.Begun || !n.isMember(n.cfg.ID) || !n.reachesQuorum() || n.viewLeader() == n.cfg.ID && n.view.ledFrom == 0 {
 		return 0
 	}
 	return n.viewLeader()

@@ -99,7 +99,7 @@ func (n *Node) leaveIfWarranted(complaints []voting.Checked) {
 	}
 	if !resigned {
 		waits := reason != "" || slices.ContainsFunc(n.pool.items, func(p *pending) bool { return p.reminded != nil })
-		n.patience.fail(n.ticks, waits && n.heardWithin(leader, recentTicks))
+		n.patience.fail(n.ticks, waits && n.isRecent(leader))
 	}
 	n.patience.replaced, n.patience.replacedTick, n.patience.isToBlame = leader, n.ticks, blamed
 	n.cfg.Logger.Info("changing the leader", "from", leader.id, "to", n.viewLeader(), "view", n.state.View, "complaint", reason)

@@ -145,6 +145,27 @@ func TestKeepersThatReachNoMajorityAccuseNoLeader(t *testing.T) {
 	c.expectNoAccusation()
 }
 
+// Each keeper talks only with the hub, which has to lead.
+func TestAStarOfKeepersCommitsThroughItsHub(t *testing.T) {
+	for _, hub := range []uint64{1, 2, 5} {
+		for _, restarts := range []bool{false, true} {
+			c := running(t, 5)
+			c.lose(func(m engine.Message) bool { return m.From != hub && m.To != hub })
+			if restarts {
+				c.start(c.ids...)
+			}
+			c.settle()
+			for _, id := range c.ids {
+				c.commit(id)
+			}
+			c.propose(3, large("a"))
+			c.expectEverywhere("a")
+			c.want(c.leads(hub), "keeper %d does not lead", hub)
+			c.expectNoAccusation()
+		}
+	}
+}
+
 func TestTwoBadLinksDeposeNoLeader(t *testing.T) {
 	c := running(t, 5)
 	c.lose(from(4, 5).and(to(1)))
@@ -158,6 +179,8 @@ func TestALeaderThatRestartsIsNotBlamedForWhatItLost(t *testing.T) {
 	c.censorWord("lost")
 	c.offer(2, "lost")
 	c.keepProposing(1750, 3)
+	c.commit(3)
+	c.lose(from(2).and(to(1))) // so keeper 2 hears of the new run, and gets no beat from it
 	c.start(1)
 	c.keepProposing(2*second, 3)
 	c.expectNoAccusation()
