@@ -103,9 +103,9 @@ func (n *bothNodes) decode(from, to uint64, data []byte) (func(), error) {
 	}, err
 }
 
-// checkHandover holds record time to a jump of no more than a reading's error.
+// checkHandover holds record time to a jump of no more than a reading's error, unless all clocks have just jumped.
 func (w *world) checkHandover(p *process, raft, votes node) {
-	if s := raft.Status(); s.Recovering || s.Lagging || s.Leader == 0 {
+	if s := raft.Status(); s.Recovering || s.Lagging || s.Leader == 0 || w.fastMs != 0 {
 		return
 	}
 	if jump := votes.Now() - raft.Now(); max(jump, -jump) > recordtime.StampToleranceMs {

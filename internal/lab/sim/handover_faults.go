@@ -57,16 +57,33 @@ func (w *world) planHandover() {
 		}
 	}
 	share, aim, hasBegun := pick(w, 0.2, 0.5, 1), pick(w, endApplied, endStored, logReplaced, anyStep, anyStep), false
+	strike := func(p *process, step handoverStep) {
+		if w.chance(share) && (aim == anyStep || aim == step) {
+			pick(w, faults...)(p)
+		}
+	}
+	if w.chance(0.2) {
+		strike = w.leaveMostOnRaft
+	}
 	w.onHandover = func(p *process, step handoverStep) {
 		if !hasBegun {
 			hasBegun = true
 			w.after(w.between(phase/2, 2*phase), w.healOnce)
 		}
-		if w.chance(share) && (aim == anyStep || aim == step) {
-			pick(w, faults...)(p)
-		}
+		strike(p, step)
 	}
 	w.after(calmLimit, w.healOnce)
+}
+
+// leaveMostOnRaft lets only keepers 1 and 2 go ahead. Keeper 1 then gets its old disk back, with which it can rejoin the others.
+func (w *world) leaveMostOnRaft(p *process, step handoverStep) {
+	switch {
+	case step == endApplied && p.id > 2:
+		w.storeSlowly(p)
+	case step == logReplaced && p.id == 1 && w.counts["handover once more"] == 0:
+		w.putBackRaft(p)
+		p.hungUntil.archive = w.now + time.Second
+	}
 }
 
 func (w *world) healOnce() {

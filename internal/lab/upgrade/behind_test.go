@@ -20,7 +20,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// market is five keepers, two relays and two hosts, run as their users would run them.
+// market is keepers, two relays and hosts, run as their users would run them.
 type market struct {
 	t      *testing.T
 	ctx    context.Context
@@ -39,14 +39,20 @@ func (m *market) address() string {
 	return address
 }
 
-func foundMarket(t *testing.T, program string) *market {
+// foundMarket takes each host's weight, which is also its score.
+func foundMarket(t *testing.T, program string, keepers uint64, weights map[string]int) *market {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	t.Cleanup(cancel)
 	m := &market{t, ctx, setup.Layout(t.TempDir()), map[string][]string{}, map[string]*process.Process{}}
 	hosts := filepath.Join(t.TempDir(), "hosts.csv")
-	check(t, os.WriteFile(hosts, []byte("name,weight\nprompt,768\nlate,256\n"), 0o600))
+	rows := []byte("name,weight\n")
+	for name, weight := range weights {
+		rows = fmt.Appendf(rows, "%s,%d\n", name, weight)
+		m.args[name] = []string{"host", "--dir", m.path("hosts/" + name), "--max-score", fmt.Sprint(weight)}
+	}
+	check(t, os.WriteFile(hosts, rows, 0o600))
 	founding := fmt.Sprintf("init --deal --dir . --hosts %s --cost 1 --min-score 256 --work 4s --validation 4s --escalation 4s --period 1s", hosts)
-	for id := uint64(1); id <= 5; id++ {
+	for id := uint64(1); id <= keepers; id++ {
 		founding += fmt.Sprintf(" %s,%s", m.address(), m.address())
 		m.args[fmt.Sprint("keeper-", id)] = []string{"keeper", "--keys", string(m.layout.Keys(id)), "--data", m.layout.Data(id)}
 	}
@@ -55,15 +61,12 @@ func foundMarket(t *testing.T, program string) *market {
 		founding += " --relay " + m.address()
 		m.args[fmt.Sprint("relay-", id)] = []string{"relay", "--keys", string(m.layout.Relay(id))}
 	}
-	m.args["prompt"] = []string{"host", "--dir", m.path("hosts/prompt"), "--max-score", "768"}
-	m.args["late"] = []string{"host", "--dir", m.path("hosts/late"), "--max-score", "256"}
 	m.expect(program, founding, 0)
 	check(t, os.Mkdir(m.path("backup"), 0o700))
 	for name := range m.args {
 		m.install(program, name)
 	}
 	m.awaitAnswer(program, "status", "fed by keeper 1")
-	m.expect(program, "backups add --lone-feeder 1", 0)
 	return m
 }
 
@@ -144,7 +147,8 @@ func (m *market) expectRefounding(program string, rules uint32) {
 
 func (r releases) leaveSomeBehind(t *testing.T) {
 	t.Parallel()
-	m := foundMarket(t, r.this)
+	m := foundMarket(t, r.this, 5, map[string]int{"prompt": 768, "late": 256})
+	m.expect(r.this, "backups add --lone-feeder 1", 0)
 	r.activateAndCancel(m)
 	r.goBackAndForth(m)
 
