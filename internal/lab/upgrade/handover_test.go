@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -49,7 +48,7 @@ func TestTheHandover(t *testing.T) {
 			t.Parallel()
 			weights := map[string]int{}
 			for i := range *hostCount {
-				weights[fmt.Sprint("host-", i)] = 256 << (i % 3)
+				weights[fmt.Sprint("host-", i)] = 300 + 2*i
 			}
 			h := &handover{market: foundMarket(t, old, keepers, weights), old: old, this: this, keepers: keepers, hosts: len(weights)}
 			h.run()
@@ -68,6 +67,7 @@ type handover struct {
 func (h *handover) run() {
 	h.client = get(client.New(get(client.ReadNetwork(h.layout.Network())), client.Options{Patience: patience}))
 	defer h.client.Close()
+	defer h.showLogsIfFailed()
 	h.expect(h.old, "release", 0)
 	stopCrediting := h.credit()
 	h.awaitEpoch(2)
@@ -90,7 +90,7 @@ func (h *handover) run() {
 	for id := h.keepers + 1; id <= 6; id++ {
 		h.addKeeper(id)
 	}
-	last := h.openEpoch().GetNumber()
+	last := h.openEpoch().GetNumber() + 1
 	h.awaitEpoch(last + 1)
 	credits := stopCrediting()
 
@@ -107,6 +107,15 @@ func (h *handover) run() {
 	h.install(h.old, "keeper-1")
 	if err := h.running["keeper-1"].Wait(h.ctx); err == nil || h.ctx.Err() != nil {
 		h.t.Errorf("on the new log, the earlier release ends with %v", err)
+	}
+}
+
+func (h *handover) showLogsIfFailed() {
+	const lastBytes = 6000
+	for name := range h.running {
+		if log, _ := os.ReadFile(h.path(name + ".log")); h.t.Failed() {
+			h.t.Logf("the end of %s's log:\n%s", name, log[max(len(log)-lastBytes, 0):])
+		}
 	}
 }
 
@@ -222,7 +231,7 @@ func (h *handover) addKeeper(id uint64) {
 	h.expect(h.this, "keepers add "+get(bufio.NewReader(out).ReadString('\n')), 0)
 	get(io.Copy(io.Discard, out))
 	check(h.t, init.Wait())
-	h.args[name] = []string{"keeper", "--config", filepath.Join(h.path(name), "keeper.toml")}
+	h.args[name] = []string{"keeper", "--config", h.path(name + "/keeper.toml"), "--network", h.path(name + "/network.json")}
 	h.install(h.this, name)
 	h.expect(h.this, "status --wait 2m", 0)
 }
