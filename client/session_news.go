@@ -103,7 +103,7 @@ func (s *HostSession) look(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 		r.AfterRevision, r.WaitMs = revision-1, catchUpWait.Milliseconds()
 	}
 	agreed, err := s.confirmWatch(ctx, r, func(a *pb.WatchResponse) string {
-		standing, _ := splitMoving(a.GetStanding())
+		standing, _ := splitMoving(&pb.WatchResponse{Standing: a.GetStanding()})
 		return fmt.Sprint(standing, a.GetStanding().GetPace(), stageOf(a.GetEpoch()))
 	})
 	if err != nil {
