@@ -67,7 +67,7 @@ The median is worse, though within the earlier range. In this crowd the queue is
 
 ## What it costs
 
-- **Notes are in memory until `seal_at`.** If the keepers that hold them all crash in the last moments, the seal moves, and a running host posts again. One that is down or suspended too keeps its safe post, where a closing post would have been on disk. That is 97.5% of its pace, where the test wants 98% (`TestKnownIssueACrashOfAllKeepersLosesClosingNotes`). The host's mock hid this at first, as its notes outlived every outage.
+- **Notes were in memory until `seal_at`,** and [now go to the disk too](a-crowd-at-the-servers.md#notes). If the keepers that hold them all crash in the last moments, the seal moves, and a running host posts again. One that is down or suspended too keeps its safe post, where a closing post would have been on disk. That is 97.5% of its pace, where the test wants 98% (`TestKnownIssueACrashOfAllKeepersLosesClosingNotes`). The host's mock hid this at first, as its notes outlived every outage.
 - **The freeze takes one more round of the log,** and in a crowd one more for each 8,192 hosts of a keeper's share.
 - **The host does not learn whether a note counted** until the seal.
 - Fewer than four keepers cannot promise a note against a liar, and neither can a host that has room for only one path.
