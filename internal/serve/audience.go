@@ -27,16 +27,18 @@ type member struct {
 	// push sends an issue. It may wait for the client.
 	push func(*issue)
 	beat time.Duration
+	// spare is set if its client has another stream, which is not.
+	spare bool
 	// place is where it stands in the audience's lists.
 	place int
 }
 
 // join adds a stream, until leave is called. A push may still follow that.
-func (a *audience) join(beat time.Duration, push func(*issue)) (leave func()) {
+func (a *audience) join(r *pb.StreamBulletinsRequest, push func(*issue)) (leave func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	m := &member{push: push, beat: beat, place: len(a.members)}
-	a.members, a.beatsAt = append(a.members, m), append(a.beatsAt, time.Now().Add(beat).UnixNano())
+	m := &member{push: push, beat: beatOf(r), spare: r.GetSpare(), place: len(a.members)}
+	a.members, a.beatsAt = append(a.members, m), append(a.beatsAt, time.Now().Add(m.beat).UnixNano())
 	return func() { a.remove(m) }
 }
 
@@ -49,10 +51,22 @@ func (a *audience) remove(m *member) {
 	a.members, a.beatsAt = slices.Delete(a.members, last, last+1), a.beatsAt[:last]
 }
 
+// everyone returns all members, the spare ones last.
 func (a *audience) everyone() []*member {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return slices.Clone(a.members)
+	all := make([]*member, len(a.members))
+	first, last := 0, len(all)-1
+	for _, m := range a.members {
+		if m.spare {
+			all[last] = m
+			last--
+		} else {
+			all[first] = m
+			first++
+		}
+	}
+	return all
 }
 
 // dueForBeat returns the members whose beat is due, and sets their next.

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -107,6 +108,24 @@ func TestOnlyAHostWithWeightMakesItsConnectionKnown(t *testing.T) {
 	}
 }
 
+func every(beat time.Duration) *pb.StreamBulletinsRequest {
+	return &pb.StreamBulletinsRequest{BeatMs: beat.Milliseconds()}
+}
+
+func TestSpareStreamsAreToldLast(t *testing.T) {
+	var all audience
+	var order []bool
+	for _, spare := range []bool{true, false, true, false, false} {
+		all.join(&pb.StreamBulletinsRequest{Spare: spare}, func(*issue) { order = append(order, spare) })
+	}
+	for _, m := range all.everyone() {
+		m.push(nil)
+	}
+	if !slices.Equal(order, []bool{false, false, false, true, true}) {
+		t.Errorf("they are told in the order %v", order)
+	}
+}
+
 func TestClientsThatDoNotReadHoldUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var all audience
@@ -114,8 +133,8 @@ func TestClientsThatDoNotReadHoldUpNoOther(t *testing.T) {
 		heard := make(chan struct{}, told)
 		defer close(deaf)
 		for range told {
-			all.join(time.Second, func(*issue) { <-deaf })
-			all.join(time.Second, func(*issue) { heard <- struct{}{} })
+			all.join(every(time.Second), func(*issue) { <-deaf })
+			all.join(every(time.Second), func(*issue) { heard <- struct{}{} })
 		}
 		tell(all.everyone(), nil)
 		synctest.Wait()
@@ -129,9 +148,9 @@ func TestEachStreamKeepsItsOwnBeat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var all audience
 		var beats [3]int
-		leave := all.join(time.Second, func(*issue) { beats[0]++ })
-		all.join(2*time.Second, func(*issue) { beats[1]++ })
-		all.join(15*time.Second, func(*issue) { beats[2]++ })
+		leave := all.join(every(time.Second), func(*issue) { beats[0]++ })
+		all.join(every(2*time.Second), func(*issue) { beats[1]++ })
+		all.join(every(15*time.Second), func(*issue) { beats[2]++ })
 		const step = 700 * time.Millisecond
 		for i := range 100 {
 			time.Sleep(step)
@@ -157,7 +176,7 @@ func BenchmarkPushingARevision(b *testing.B) {
 		next()
 	}
 	var told sync.WaitGroup
-	n.service.audience.join(time.Hour, func(*issue) { told.Done() })
+	n.service.audience.join(&pb.StreamBulletinsRequest{Spare: true}, func(*issue) { told.Done() })
 	for b.Loop() {
 		told.Add(1)
 		n.revise()

@@ -57,7 +57,7 @@ func (b *Bulletins) StreamBulletins(ctx context.Context, r *pb.StreamBulletinsRe
 		return err
 	}
 	due, heard := make(wake.Nudge, 1), heardBy(r)
-	defer b.audience.join(beatOf(r), func(*issue) { due.Send() })()
+	defer b.audience.join(r, func(*issue) { due.Send() })()
 	for {
 		if err := stream.Send(b.newest().after(&heard).message); err != nil {
 			return err

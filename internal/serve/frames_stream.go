@@ -38,7 +38,7 @@ func (f *framedConnection) subscribe(ctx context.Context, number uint32, body []
 		return
 	}
 	stream := &framedStream{connection: f, call: c, number: number, heard: heardBy(request)}
-	leave := service.audience.join(beatOf(request), stream.push)
+	leave := service.audience.join(request, stream.push)
 	ctx, cancel := context.WithCancel(ctx)
 	f.track(number, cancel)
 	if f.countStreams(1) == 1 {

@@ -393,7 +393,9 @@ type StreamBulletinsRequest struct {
 	KnownGeneration uint64 `protobuf:"varint,2,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
 	KnownRelays     uint64 `protobuf:"varint,3,opt,name=known_relays,json=knownRelays,proto3" json:"known_relays,omitempty"`
 	// If a host with weight gives this, its connection has that host's own share of the server, and not its address's.
-	Presence      *Presence `protobuf:"bytes,15,opt,name=presence,proto3" json:"presence,omitempty"`
+	Presence *Presence `protobuf:"bytes,15,opt,name=presence,proto3" json:"presence,omitempty"`
+	// Set on all but one of a client's streams. Those get a new revision after all others, so that each host hears it sooner.
+	Spare         bool `protobuf:"varint,16,opt,name=spare,proto3" json:"spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +456,13 @@ func (x *StreamBulletinsRequest) GetPresence() *Presence {
 		return x.Presence
 	}
 	return nil
+}
+
+func (x *StreamBulletinsRequest) GetSpare() bool {
+	if x != nil {
+		return x.Spare
+	}
+	return false
 }
 
 // Shows one server whose a connection is. It is of no use at any other.
@@ -956,12 +965,13 @@ const file_assay_v1_bulletin_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\rR\x05ageMs\"\xaf\x01\n" +
+	"\x06age_ms\x18\x06 \x01(\rR\x05ageMs\"\xc5\x01\n" +
 	"\x16StreamBulletinsRequest\x12\x17\n" +
 	"\abeat_ms\x18\x01 \x01(\x03R\x06beatMs\x12)\n" +
 	"\x10known_generation\x18\x02 \x01(\x04R\x0fknownGeneration\x12!\n" +
 	"\fknown_relays\x18\x03 \x01(\x04R\vknownRelays\x12.\n" +
-	"\bpresence\x18\x0f \x01(\v2\x12.assay.v1.PresenceR\bpresence\"<\n" +
+	"\bpresence\x18\x0f \x01(\v2\x12.assay.v1.PresenceR\bpresence\x12\x14\n" +
+	"\x05spare\x18\x10 \x01(\bR\x05spare\"<\n" +
 	"\bPresence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd3\x01\n" +
