@@ -18,9 +18,9 @@ import (
 )
 
 // wantPaidDespite plays a short epoch, whose work takes half its phase, with a lie told by the host's own keeper.
-func wantPaidDespite(t *testing.T, told lie) {
+func wantPaidDespite(t *testing.T, polled bool, told lie) {
 	const workSeconds = 16
-	bothWays(t, func(t *testing.T, polled bool) {
+	synctest.Test(t, func(t *testing.T) {
 		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs, p.ValidationMs, p.EscalationMs = workSeconds*1000, 16_000, 4000 }, equalWeights(2)...)
 		keepers := newFiveKeepers(r, polled)
 		keepers.all[0].lie = told
@@ -33,9 +33,9 @@ func wantPaidDespite(t *testing.T, told lie) {
 }
 
 // trueAnswers returns all that a sound keeper tells a host in that epoch.
-func trueAnswers(t *testing.T) (answers []proto.Message) {
+func trueAnswers(t *testing.T, polled bool) (answers []proto.Message) {
 	var mu sync.Mutex
-	wantPaidDespite(t, altering(func(answer proto.Message) {
+	wantPaidDespite(t, polled, altering(func(answer proto.Message) {
 		mu.Lock()
 		defer mu.Unlock()
 		answers = append(answers, proto.Clone(answer))
@@ -43,28 +43,44 @@ func trueAnswers(t *testing.T) (answers []proto.Message) {
 	return answers
 }
 
+// lieTarget is the answers in which a lie is told.
+type lieTarget struct {
+	kind proto.Message
+	when string
+	is   func(proto.Message) bool
+}
+
+const midWork = "from halfway through the work"
+
 func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
 	testmode.Full(t)
-	const midWork = "from halfway through the work"
-	truths := trueAnswers(t)
 	always := func(proto.Message) bool { return true }
 	afterTheSeed := func(m proto.Message) bool { return sealed(m.(*pb.WatchResponse).GetEpoch()) }
-	for _, target := range []struct {
-		kind proto.Message
-		when string
-		is   func(proto.Message) bool
-	}{
+	either := []lieTarget{
 		{new(pb.WatchResponse), "always", always},
-		{new(pb.WatchResponse), "after the seed", afterTheSeed},
-		{new(pb.WatchResponse), midWork, func(m proto.Message) bool { return working(m.(*pb.WatchResponse).GetEpoch()) }},
-		{new(pb.StreamBulletinsResponse), "always", always},
-		{new(pb.ReadClocksResponse), "always", always},
 		{new(pb.PostClaimResponse), "always", always},
 		{new(pb.PostOpeningResponse), "always", always},
 		{new(pb.GetBriefsResponse), "always", always},
 		{new(pb.GetProgressResponse), "always", always},
 		{new(pb.PostBallotResponse), "always", always},
-	} {
+	}
+	t.Run("pushed", func(t *testing.T) {
+		tellEveryLie(t, false, append(slices.Clip(either),
+			lieTarget{new(pb.StreamBulletinsResponse), "always", always},
+			lieTarget{new(pb.ReadClocksResponse), "always", always},
+		))
+	})
+	t.Run("polled", func(t *testing.T) {
+		tellEveryLie(t, true, append(slices.Clip(either),
+			lieTarget{new(pb.WatchResponse), "after the seed", afterTheSeed},
+			lieTarget{new(pb.WatchResponse), midWork, func(m proto.Message) bool { return working(m.(*pb.WatchResponse).GetEpoch()) }},
+		))
+	})
+}
+
+func tellEveryLie(t *testing.T, polled bool, targets []lieTarget) {
+	truths := trueAnswers(t, polled)
+	for _, target := range targets {
 		for _, l := range wiretest.Lies(target.kind) {
 			tell := func(answer proto.Message) {
 				if proto.MessageName(answer) == proto.MessageName(target.kind) && target.is(answer) {
@@ -80,9 +96,9 @@ func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
 				t.Run(fmt.Sprint(proto.MessageName(target.kind).Name(), ".", l.Name, " ", target.when), func(t *testing.T) {
 					t.Parallel()
 					if target.when == midWork {
-						wantWorkKeptDespite(t, altering(tell))
+						synctest.Test(t, func(t *testing.T) { wantWorkKeptDespite(t, polled, altering(tell)) })
 					} else {
-						wantPaidDespite(t, altering(tell))
+						wantPaidDespite(t, polled, altering(tell))
 					}
 				})
 			}

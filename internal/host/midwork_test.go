@@ -25,36 +25,38 @@ func timedUnits(p puzzle.Puzzle, each time.Duration) puzzle.Puzzle {
 
 // wantWorkKept plays an epoch in which a host works throughout. Trouble begins at the challenge, and may cost some time.
 func wantWorkKept(t *testing.T, phase, mayLose time.Duration, trouble func(r *record, tell func(lie))) {
+	bothWays(t, func(t *testing.T, polled bool) { wantWorkKeptBy(t, polled, phase, mayLose, trouble) })
+}
+
+func wantWorkKeptBy(t *testing.T, polled bool, phase, mayLose time.Duration, trouble func(r *record, tell func(lie))) {
 	const fullScore = 2000
-	bothWays(t, func(t *testing.T, polled bool) {
-		r := tunedRecord(t, func(p *pb.Params) {
-			p.WorkMs, p.ValidationMs, p.EscalationMs = phase.Milliseconds(), phase.Milliseconds(), 4000
-			p.Cost = 128 // a step can then end after any 16 units
-		}, testScore)
-		keepers := newFiveKeepers(r, polled)
-		var told atomic.Pointer[lie]
-		keepers.all[0].lie = func(request proto.Message, truth func() (proto.Message, error)) (proto.Message, error) {
-			answer, err := truth()
-			if now := told.Load(); now != nil {
-				return (*now)(request, func() (proto.Message, error) { return answer, err })
-			}
-			return answer, err
+	r := tunedRecord(t, func(p *pb.Params) {
+		p.WorkMs, p.ValidationMs, p.EscalationMs = phase.Milliseconds(), phase.Milliseconds(), 4000
+		p.Cost = 128 // a step can then end after any 16 units
+	}, testScore)
+	keepers := newFiveKeepers(r, polled)
+	var told atomic.Pointer[lie]
+	keepers.all[0].lie = func(request proto.Message, truth func() (proto.Message, error)) (proto.Message, error) {
+		answer, err := truth()
+		if now := told.Load(); now != nil {
+			return (*now)(request, func() (proto.Message, error) { return answer, err })
 		}
-		work := func(p puzzle.Puzzle) puzzle.Puzzle { return timedUnits(p, phase/fullScore) }
-		h := r.start(0, Plan{Target: 1 << 20, Work: work}, oneCore, keepers.install, func(c *Config) { c.RestWhenLeased = true })
-		r.until(working)
-		trouble(r, func(l lie) { told.Store(&l) })
-		p := r.net.Hosts[0].In(r.settle()).GetPayout()
-		if want := fullScore * (1 - mayLose.Seconds()/phase.Seconds()); float64(p.GetPace()) < want || p.GetReward() == 0 {
-			t.Errorf("its pace should be %.0f, and it has {%v}:\n%s", want, p, &h.log)
-		}
-	})
+		return answer, err
+	}
+	work := func(p puzzle.Puzzle) puzzle.Puzzle { return timedUnits(p, phase/fullScore) }
+	h := r.start(0, Plan{Target: 1 << 20, Work: work}, oneCore, keepers.install, func(c *Config) { c.RestWhenLeased = true })
+	r.until(working)
+	trouble(r, func(l lie) { told.Store(&l) })
+	p := r.net.Hosts[0].In(r.settle()).GetPayout()
+	if want := fullScore * (1 - mayLose.Seconds()/phase.Seconds()); float64(p.GetPace()) < want || p.GetReward() == 0 {
+		t.Errorf("its pace should be %.0f, and it has {%v}:\n%s", want, p, &h.log)
+	}
 }
 
 // wantWorkKeptDespite has the lie begin halfway through the work.
-func wantWorkKeptDespite(t *testing.T, told lie) {
+func wantWorkKeptDespite(t *testing.T, polled bool, told lie) {
 	const phase = 32 * time.Second
-	wantWorkKept(t, phase, 2*time.Second, func(_ *record, tell func(lie)) {
+	wantWorkKeptBy(t, polled, phase, 2*time.Second, func(_ *record, tell func(lie)) {
 		time.Sleep(phase / 2)
 		tell(told)
 	})
@@ -67,7 +69,9 @@ func TestALieHalfwayThroughTheWorkDiscardsNone(t *testing.T) {
 			a.Epoch.Revision, a.Epoch.Number, a.Epoch.Phase, a.Epoch.Challenge = 1<<40, 2, pb.Phase_PHASE_CHALLENGE, nil
 		},
 	} {
-		t.Run(name, func(t *testing.T) { wantWorkKeptDespite(t, altering(change)) })
+		t.Run(name, func(t *testing.T) {
+			bothWays(t, func(t *testing.T, polled bool) { wantWorkKeptDespite(t, polled, altering(change)) })
+		})
 	}
 }
 
