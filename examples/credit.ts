@@ -29,9 +29,10 @@ await run(async () => {
   const signal = AbortSignal.timeout(PATIENCE_MS);
   try {
     const { epoch, index, roster } = await keepers.call(OperatorService.method.getSettings, {}, { signal });
-    keepers.learn({ roster });
+    // The settings lack the roster's certificate, without which it is not followed.
+    keepers.learn(await keepers.call(NodeService.method.watch, keepers.known, { signal }));
     // An order names its signer once the operator's first key has been replaced.
-    const signer = keepers.successions.at(-1)?.key;
+    const signer = roster?.successions.at(-1)?.key;
     const order = create(OrderSchema, { id: values.id, epoch: epoch?.number, seenIndex: index, transfers, signer });
     order.signature = operator.sign(orderHash(keepers.networkId, order));
     const { repeated } = await keepers.call(NodeService.method.postOrder, { order }, { signal });
