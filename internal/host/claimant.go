@@ -58,8 +58,6 @@ func (t *term) claim(working context.Context) {
 		work: work{pool: config.Pool, puzzle: p, job: job, phase: millis(params.GetWorkMs())}, outputs: t.newOutputs(),
 		least: t.prices().leastClaim(*config.MaxLoss), savedAt: time.Now(), allowed: allowance{until: time.Now()},
 	}
-	handOn := c.holdWork()
-	defer handOn()
 	c.yieldsAt = time.Now().Add(t.longestPause())
 	// A runner may need what the job holds, such as a GPU's memory, even to start.
 	if v := t.view(); v != nil && c.goal(v) > 0 {

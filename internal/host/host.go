@@ -64,8 +64,6 @@ type Host struct {
 	running tasks
 	// launch is the start of the runner that the host holds, and stopped the last that it has ended. Either may be nil.
 	launch, stopped *launch
-	// held is the work that a term may go on with, the newest first.
-	held []*heldWork
 	// kept is the epoch whose challenge the folder has: nil for none, and empty while that is unknown.
 	kept *pb.Epoch
 }
