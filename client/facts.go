@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
+
+// leastPage is the fewest facts that a sound keeper gives at once, if it has them.
+const leastPage = 64
 
 // Facts yields every acceptance, verdict, resolution and settlement whose seq is
 // cursor or more, in order, once each, as they are made. It carries on across keepers
@@ -26,9 +30,21 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		c.keepUpBeside(ctx)
+		// madeTo is the furthest cursor that any keeper has shown.
+		var madeTo atomic.Uint64
 		for cursor := cursor; ; {
-			request := &pb.StreamFactsRequest{Cursor: cursor, Once: true}
-			next, err := confirm(ctx, c, asking((*Client).awaitFacts, request), need[*pb.StreamFactsResponse]{alone: alone, held: envelope.FactsWait, twoAtOnce: true})
+			request, known := &pb.StreamFactsRequest{Cursor: cursor, Once: true}, madeTo.Swap(cursor)
+			ask := func(ctx context.Context, keeper *Client) (*pb.StreamFactsResponse, error) {
+				next, err := keeper.awaitFacts(ctx, request)
+				end := cursor + uint64(len(next.GetFacts()))
+				madeTo.Store(max(madeTo.Load(), end))
+				// Keepers agree as far as the shorter page goes. So one that gives few of the facts that are known must let others answer first.
+				if err == nil && end < min(known, cursor+leastPage) {
+					sleep(ctx, 2*secondWait)
+				}
+				return next, err
+			}
+			next, err := confirm(ctx, c, ask, need[*pb.StreamFactsResponse]{alone: alone, held: envelope.FactsWait, twoAtOnce: true})
 			if Retryable(err) && c.only == 0 {
 				err = Pause(ctx, longestRound, err)
 			}

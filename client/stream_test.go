@@ -147,3 +147,24 @@ func TestOneKeeperSlowsNoStreamOfFacts(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeeperThatGivesFactsOneByOneSlowsNoReader(t *testing.T) {
+	testmode.Full(t)
+	virtual(t, func(t *testing.T) {
+		const facts, roundTrip = 2000, 200 * time.Millisecond
+		c, slow, sound := liarFirst(t)
+		slow.makesFacts(pb.Outcome_OUTCOME_UNSPECIFIED, 0)
+		for _, m := range sound {
+			m.delay.Store(int64(roundTrip))
+		}
+		start := time.Now()
+		for fact, err := range c.Facts(t.Context(), 0) {
+			if must[*pb.Fact](t)(fact, err).GetSeq() == facts-1 {
+				break
+			}
+		}
+		if took := time.Since(start); took > facts*roundTrip/5 {
+			t.Errorf("%d facts took %v of virtual time", facts, took)
+		}
+	})
+}
