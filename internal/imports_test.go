@@ -31,6 +31,17 @@ var layers = [][]string{
 // labCommands are the files of the program that play test networks, and so may import the lab.
 var labCommands = regexp.MustCompile(`^cmd/assay/(check|demo|observe|run|serverfaults|soak|stage|swarm)\.go$`)
 
+// usesLegacy lists all that may import internal/legacy, but for the lab.
+var usesLegacy = regexp.MustCompile("^(" + strings.Join([]string{
+	// The handover from Raft, and the upgrade from rules 1 to 4.
+	`internal/(keeper/(replica|keeper|core/core|closing/\w+)|setup/log|ledger/(upgrade|ledger|state|digest))`, `cmd/assay/keeperupgrade`,
+	// Stored epochs of earlier rules, and their audits.
+	`internal/keeper/epochs/(store|replay|lines_old|openings)`, `internal/operator/backup/(read|replay)`, `internal/record/audit/\w+`,
+	// Errors that all versions of the rules share.
+	`internal/ledger/(beacon|court/ballot)`,
+	`internal/legacy/.*`,
+}, "|") + `)\.go$`)
+
 // servesTests reports whether a package is a helper of tests, as ledger/ledgertest is.
 func servesTests(pkg string) bool {
 	parent, name := path.Split(pkg)
@@ -61,6 +72,8 @@ func objection(file, pkg string) string {
 		return "one of them is in no layer"
 	case servesTests(path.Dir(file)), to == "internal/lab" && labCommands.MatchString(file):
 		return ""
+	case strings.HasPrefix(pkg, "internal/legacy/") && fromLayer < labLayer && !usesLegacy.MatchString(file):
+		return "that package serves only upgrades, stored epochs and audits"
 	case servesTests(pkg) && fromLayer < labLayer:
 		return "that package is for tests"
 	case to != from && toLayer >= fromLayer:
@@ -103,6 +116,8 @@ func TestForbiddenImportsAreRefused(t *testing.T) {
 		"internal/keeper/core/core.go": "internal/ledger/ledgertest",
 		"cmd/assay/host.go":            "internal/lab/flood",
 		"client/client.go":             "internal/legacy/replica",
+		"internal/ledger/settle.go":    "internal/legacy/rules4",
+		"internal/consensus/rounds.go": "internal/legacy/replica",
 		"internal/misc/misc.go":        "protocol",
 	} {
 		if objection(file, pkg) == "" {

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/consensus/voting"
-	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 )
 
@@ -143,7 +143,7 @@ func (c *cluster) complainFor(id uint64, beat *engine.Beat, g *generation) {
 }
 
 func signedBy(id uint64, g *generation, s voting.Statement) voting.Vote {
-	return g.Sign(voting.Vote{Statement: s, Keeper: id}, replicatest.Keys(id).Sign).Vote()
+	return g.Sign(voting.Vote{Statement: s, Keeper: id}, consensustest.Keys(id).Sign).Vote()
 }
 
 // elections counts the views that sound keepers have left for.

@@ -3,13 +3,13 @@ package recordsim
 import (
 	"slices"
 
+	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/consensus/voting"
-	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 )
 
 func (l *liar) sign(g *generation, s voting.Statement) voting.Vote {
-	return g.Sign(voting.Vote{Statement: s, Keeper: l.id}, replicatest.Keys(l.id).Sign).Vote()
+	return g.Sign(voting.Vote{Statement: s, Keeper: l.id}, consensustest.Keys(l.id).Sign).Vote()
 }
 
 // complete adds the liar's signature to the sound keepers' votes, if it is one of the roster.
@@ -214,7 +214,7 @@ func (l *liar) falseSnapshot(model *engine.Snapshot) *engine.Snapshot {
 
 func (l *liar) seal(s *engine.Snapshot) engine.Seal {
 	seal := engine.Seal{Keeper: l.id, Hash: s.Hash()}
-	copy(seal.Signature[:], replicatest.Keys(l.id).Sign(seal.Hash[:]))
+	copy(seal.Signature[:], consensustest.Keys(l.id).Sign(seal.Hash[:]))
 	return seal
 }
 

@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/consensus/engine"
-	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
@@ -133,7 +133,7 @@ func (w *world) start(k *keeper) {
 
 func (w *world) configure(k *keeper, log *wal.Log) engine.NodeConfig {
 	named := setOf(w.history.latest().order.Voters...) | setOf(k.id)
-	cfg := engine.NodeConfig{ID: k.id, Members: named.ids(), Keys: replicatest.Keys(k.id), Log: log}
+	cfg := engine.NodeConfig{ID: k.id, Members: named.ids(), Keys: consensustest.Keys(k.id), Log: log}
 	startedMs := w.nowMs * int64(btoi(k.face == nil)) // twins share a monotonic clock too
 	cfg.Clock = func() (wallMs, monoMs int64) {
 		passedMs := w.nowMs + w.nowMs*k.driftPPM/1e6

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/consensus/voting"
-	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 )
 
 // Each of these sets up the one situation in which a rule matters, where random schedules seldom get.
@@ -29,7 +29,7 @@ func withoutRounds(m engine.Message) bool { return withoutVotes(m, voting.Stored
 func TestAnOutsidersVoteIsRefused(t *testing.T) {
 	c := running(t, 3)
 	outsiders := signedBy(4, c.generation(), voting.Statement{Kind: voting.Complaint, View: 9})
-	_, ok := c.generation().Check(outsiders, replicatest.Keys(1).Verify)
+	_, ok := c.generation().Check(outsiders, consensustest.Keys(1).Verify)
 	c.want(!ok, "the vote of keeper 4 passes")
 }
 

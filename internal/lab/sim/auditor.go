@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/legacy/replica"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -78,10 +78,10 @@ func (a *auditor) proposed(p *process, data []byte) {
 
 // checkHeartbeat fails if a keeper vouches for a time at which it had no leader, or had yet to recover. Its reading of record time may step back a little.
 func (a *auditor) checkHeartbeat(p *process, h *pb.Heartbeat) {
-	if h != nil && h.GetSince()+replica.MaxClockErrorMs < p.leaderlessAt && p.leaderlessAt < h.GetUntil() {
+	if h != nil && h.GetSince()+recordtime.MaxClockErrorMs < p.leaderlessAt && p.leaderlessAt < h.GetUntil() {
 		a.w.fail("time", "keeper %d had no leader at %d ms, and says that it served then", p.id, p.leaderlessAt-startMs)
 	}
-	if h.GetSince() < h.GetUntil() && h.GetSince()+replica.MaxClockErrorMs < p.unreadyUntil {
+	if h.GetSince() < h.GetUntil() && h.GetSince()+recordtime.MaxClockErrorMs < p.unreadyUntil {
 		a.w.fail("time", "keeper %d was not ready before %d ms, and says that it served from %d ms", p.id, p.unreadyUntil-startMs, h.GetSince()-startMs)
 	}
 }
@@ -175,7 +175,7 @@ func (a *auditor) extend(e consensus.Entry) {
 
 // checkStamp holds record time to true time, which ties deadlines to it too.
 func (a *auditor) checkStamp(e *pb.Entry) {
-	const slack = replica.MaxClockErrorMs + clockSlackMs
+	const slack = recordtime.MaxClockErrorMs + clockSlackMs
 	proposed := a.proposedMs[batchName{e.GetBatch().GetKeeper(), e.GetBatch().GetNonce()}]
 	if e.GetStamp() < proposed-slack || e.GetStamp() > a.w.trueMs()+a.w.leadMs+slack {
 		a.w.fail("time", "entry %d was proposed at %d ms and is stamped %d ms", e.GetIndex(), proposed-startMs, e.GetStamp()-startMs)

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/consensus/engine"
-	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/protocol"
@@ -151,7 +151,7 @@ func (w *world) feignHandover() {
 	}
 	origin := &consensus.Origin{Index: w.auditor.last + 1, Stamp: w.trueMs(), Roster: []uint64{p.id}}
 	node, err := engine.NewNode(engine.NodeConfig{
-		ID: p.id, Members: w.founders, Keys: replicatest.Keys(p.id), Log: log, Clock: p.clock,
+		ID: p.id, Members: w.founders, Keys: consensustest.Keys(p.id), Log: log, Clock: p.clock,
 		Bequest: func() consensus.Bequest { return consensus.Bequest{Whole: true, Origin: origin} },
 	})
 	if err != nil {

@@ -19,7 +19,7 @@ func TestFaultsAtEachStepOfTheHandover(t *testing.T) {
 	}
 	total := tally{counts: map[string]int{}}
 	parallel.Runs(int(count), 1, func(from, to int) {
-		for seed := first + uint64(from); seed < first+uint64(to) && !(t.Failed() && *stopAfter == 1); seed++ {
+		for seed := first + uint64(from); seed < first+uint64(to) && (*stopAfter > 1 || !t.Failed()); seed++ {
 			w := newWorld(seed, trace)
 			w.size, w.rollout.always = []uint64{3, 5, 1, 5, 4, 6, 3, 5, 2, 7}[seed%10], true
 			result, err := w.play(phase, (*world).planHandover)

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/legacy/replica"
-	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
@@ -123,7 +123,7 @@ func (p *process) open() error {
 	members := slices.Concat(w.founders, w.operator.members, []uint64{p.id})
 	slices.Sort(members)
 	config := replica.NodeConfig{
-		ID: p.id, Members: slices.Compact(members), Keys: replicatest.Keys(p.id), Log: p.log, ProofsStalled: p.proofs.Stalled, Logger: p.logger(),
+		ID: p.id, Members: slices.Compact(members), Keys: consensustest.Keys(p.id), Log: p.log, ProofsStalled: p.proofs.Stalled, Logger: p.logger(),
 		LaterVoters: p.laterVoters, Attestations: p.attestations, Ended: p.core.HasLeftRaft,
 		Clock: p.clock,
 	}

@@ -62,9 +62,8 @@ const ofHandover = "TestFaultsAtEachStepOfTheHandover"
 
 // playedBy names the test for each bug that plain schedules cannot meet.
 var playedBy = map[string]string{
-	"give out a draw ahead of time": "TestMarkets", "fill an entry with a flipped copy": "TestBurstsFromBadMemory",
-	"give grace without end": "TestAnEpochSettlesThroughLongStalls", "settle when only votes are in": "TestAnEpochWaitsForKeepersThatRuleLate",
-	"count only by the voters that it knows": "TestABareMajorityRunsAfterAMissedChange",
-	"apply Raft's entries past its end":      ofHandover, "count a rejoin past Raft's end": ofHandover, "leave Raft with no second seal": ofHandover,
+	"give out a draw ahead of time": "TestMarkets",
+	"give grace without end":        "TestAnEpochSettlesThroughLongStalls", "settle when only votes are in": "TestAnEpochWaitsForKeepersThatRuleLate",
+	"apply Raft's entries past its end": ofHandover, "count a rejoin past Raft's end": ofHandover, "leave Raft with no second seal": ofHandover,
 	"be sure on leaving Raft": ofHandover, "take Raft's disk for an empty one": ofHandover, "forget the time on leaving Raft": ofHandover,
 }

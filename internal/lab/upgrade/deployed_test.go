@@ -68,11 +68,7 @@ func TestADeployedNetworkOfVersion6ActivatesTheNextRules(t *testing.T) {
 	s := unpackPhase(t, protocol.Version6, "deployed")
 	n := startDeployed(t, s)
 	n.startHosts(s.layout.Hosts())
-	n.await("the keepers say that they know the next rules", func(*pb.GetStatusResponse) bool {
-		return len(get(n.client.GetSettings(n.ctx, new(pb.GetSettingsRequest))).GetReadyKeepers()) == len(n.keepers)
-	})
-	o := operator.Operator{Client: n.client, Signer: n.operator()}
-	get(o.Activate(n.ctx, 0, patience))
+	n.activate()
 	const further = deployedEpoch + 1
 	n.settle(further)
 
@@ -89,6 +85,7 @@ func TestADeployedNetworkOfVersion6ActivatesTheNextRules(t *testing.T) {
 		t.Errorf("the audit reports %+v", last)
 	}
 	// A debit is confirmed only once the backup has it.
+	o := operator.Operator{Client: n.client, Signer: n.operator()}
 	get(o.Transfer(n.ctx, "refund-7", []weights.Amount{{Name: "dave", Amount: 9, Deposit: true}}, operator.Debit))
 }
 

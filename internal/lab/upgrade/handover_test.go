@@ -218,8 +218,8 @@ func (l *followedLog) await(ctx context.Context, pattern string) string {
 		if !wake.Sleep(ctx, time.Millisecond/2, nil) {
 			return ""
 		}
-		lastLine := l.unread[bytes.LastIndexByte(l.unread, '\n')+1:]
-		l.unread = append(lastLine, get(io.ReadAll(l.file))...)
+		l.unread = l.unread[bytes.LastIndexByte(l.unread, '\n')+1:] // the last line may be incomplete
+		l.unread = append(l.unread, get(io.ReadAll(l.file))...)
 	}
 }
 

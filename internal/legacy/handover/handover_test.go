@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/legacy/replica"
-	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -123,11 +123,11 @@ func newCluster(t *testing.T, size uint64) *cluster {
 	return c
 }
 
-func (c *cluster) start(id uint64) *keeper {
+func (c *cluster) start(id uint64) {
 	const storeTime = 70 * time.Millisecond
 	log, m := c.openLog(id), &machine{voters: c.ids, storeTime: time.Duration(id) * storeTime}
 	r, err := NewRunner(consensus.Config{
-		ID: id, Members: c.ids, Keys: replicatest.Keys(id), Log: log, Data: c.disks[id], Machine: m,
+		ID: id, Members: c.ids, Keys: consensustest.Keys(id), Log: log, Data: c.disks[id], Machine: m,
 		RaftHasEnded: func() bool { return m.has(lastWord) }, Send: c.linksFrom(id),
 	})
 	c.must(err)
@@ -142,7 +142,6 @@ func (c *cluster) start(id uint64) *keeper {
 	})}
 	c.running.Store(id, k)
 	c.t.Cleanup(k.stop)
-	return k
 }
 
 // linksFrom returns a keeper's Send. Its messages keep their order.
@@ -174,7 +173,8 @@ func (k *keeper) log(ctx context.Context, word string) {
 			patience = 0
 		}
 		giveUp := time.Now().Add(patience)
-		for wake.Sleep(ctx, time.Millisecond, nil) && !k.has(word) && time.Now().Before(giveUp) && !isClosed(changed) {
+		for waits := true; waits; {
+			waits = wake.Sleep(ctx, time.Millisecond, nil) && !k.has(word) && time.Now().Before(giveUp) && !isClosed(changed)
 		}
 	}
 }
@@ -199,44 +199,53 @@ func (c *cluster) checkHandedOver(words ...string) {
 	}
 }
 
+// traffic is clients that post and read at keepers until a time.
+type traffic struct {
+	t          *testing.T
+	end        time.Time
+	lastLogged atomic.Value
+}
+
+func (tr *traffic) post(k *keeper) {
+	for i := 0; time.Now().Before(tr.end); i++ {
+		word, start := fmt.Sprint(k.cfg.ID, "-", i), time.Now()
+		k.log(tr.t.Context(), word)
+		tr.lastLogged.Store(word)
+		if took := time.Since(start); took >= time.Second {
+			tr.t.Errorf("%s took %v", word, took)
+		}
+		time.Sleep(delay)
+	}
+}
+
+func (tr *traffic) read(k *keeper) {
+	for ; time.Now().Before(tr.end); time.Sleep(3 * time.Millisecond) {
+		word, wanted := tr.lastLogged.Load().(string)
+		if err := k.Barrier(tr.t.Context()); err != nil || wanted && !k.has(word) {
+			tr.t.Errorf("a read at keeper %d gave %v, and was to include %s", k.cfg.ID, err, word)
+		}
+		if apart := k.Now() - time.Now().UnixMilli(); max(apart, -apart) > delay.Milliseconds() {
+			tr.t.Errorf("keeper %d's time is off by %d ms", k.cfg.ID, apart)
+		}
+	}
+}
+
 func TestNoReadFailsAndNoProposalWaitsASecond(t *testing.T) {
 	for _, size := range []uint64{1, 2, 3, 5, 6} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := newCluster(t, size)
-				var clients sync.WaitGroup
-				var lastLogged atomic.Value
-				end := time.Now().Add(3 * time.Second)
-				for _, id := range c.ids {
-					k := c.at(id)
-					clients.Go(func() {
-						for i := 0; time.Now().Before(end); i++ {
-							word, start := fmt.Sprint(id, "-", i), time.Now()
-							k.log(t.Context(), word)
-							lastLogged.Store(word)
-							if took := time.Since(start); took >= time.Second {
-								t.Errorf("%s took %v", word, took)
-							}
-						}
-					})
-					clients.Go(func() {
-						for ; time.Now().Before(end); time.Sleep(3 * time.Millisecond) {
-							word, wanted := lastLogged.Load().(string)
-							if err := k.Barrier(t.Context()); err != nil || wanted && !k.has(word) {
-								t.Errorf("a read at keeper %d gave %v, and was to include %s", id, err, word)
-							}
-							if apart := k.Now() - time.Now().UnixMilli(); max(apart, -apart) > delay.Milliseconds() {
-								t.Errorf("keeper %d's time is off by %d ms", id, apart)
-							}
-						}
-					})
-				}
-				time.Sleep(time.Second)
-				c.at(size).log(t.Context(), lastWord)
-				clients.Wait()
-				c.must(c.at(1).Barrier(t.Context()))
-				c.checkHandedOver(c.at(1).all()...)
-			})
+		synctest.Test(t, func(t *testing.T) {
+			t.Log(size, "keepers")
+			c := newCluster(t, size)
+			tr := &traffic{t: t, end: time.Now().Add(3 * time.Second)}
+			var clients sync.WaitGroup
+			for _, id := range c.ids {
+				clients.Go(func() { tr.post(c.at(id)) })
+				clients.Go(func() { tr.read(c.at(id)) })
+			}
+			time.Sleep(time.Second)
+			c.at(size).log(t.Context(), lastWord)
+			clients.Wait()
+			c.must(c.at(1).Barrier(t.Context()))
+			c.checkHandedOver(c.at(1).all()...)
 		})
 	}
 }

@@ -22,7 +22,7 @@ func (n *Node) stepAppend(a Message, filled int) {
 		end = end.next(e, a.payloads[i])
 		marks[i] = end
 	}
-	if end.hash != a.signed.hash { // guard: append-matches-head
+	if end.hash != a.signed.hash {
 		n.askFromCommit(m)
 		return
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // A roster does not show that its newcomer ever got a vote. So each keeper signs who votes whenever that changes, and
@@ -35,7 +37,7 @@ func (n *Node) lacksAttestation(of *link) bool {
 func (n *Node) attest(to ...*link) {
 	voters, index := n.sortedVoters(), max(n.attestedIndex, n.lastChange())
 	for _, l := range to {
-		if l.report.tellsExtent && len(voters) > 0 {
+		if n.time.Heard(l.id) && len(voters) > 0 {
 			own := n.sign(topicVoters, leadership{}, index, votersHash(voters))
 			n.send(l.id, Message{kind: kindAttestation, attestation: &attestation{own, voters}})
 		}
@@ -63,7 +65,7 @@ func (n *Node) showAttestations(to *link, b beat) {
 	missedChange := b.report.commit.index < n.lastChange()
 	shows := n.role == raft.StateLeader || n.leader == raft.None && missedChange
 	for _, a := range n.attestations {
-		if shows && b.report.tellsExtent && a.index > b.report.commit.index && a.keeper != to.id {
+		if shows && a.index > b.report.commit.index && a.keeper != to.id {
 			n.send(to.id, Message{kind: kindAttestation, attestation: a})
 		}
 	}
@@ -84,7 +86,7 @@ func (n *Node) takeAttestation(from *link, a *attestation) {
 	isLater := func(held *attestation) bool { return sameSigner(held) && held.index > a.index && isSigned(held) }
 	if !isHeld && !slices.ContainsFunc(n.attestations, isLater) {
 		all := append(slices.DeleteFunc(n.attestations, sameSigner), a)
-		n.attestations, n.out.Attested = all[max(len(all)-MaxMembers, 0):], true
+		n.attestations, n.out.Attested = all[max(len(all)-consensus.MaxMembers, 0):], true
 	}
 }
 

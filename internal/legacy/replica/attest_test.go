@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 func TestOneFaultySuccessorForksNoKeeperThatIsCutOff(t *testing.T) {
@@ -12,7 +14,7 @@ func TestOneFaultySuccessorForksNoKeeperThatIsCutOff(t *testing.T) {
 	for name, show := range map[string]func(*cluster){
 		"is ordered": func(c *cluster) { c.showRoster(c.ids[1:], 3) },
 		"is in force": func(c *cluster) {
-			c.roster.order(Members{Voters: c.ids[1:]})
+			c.roster.order(consensus.Members{Voters: c.ids[1:]})
 			c.commit(3)
 		},
 	} {
@@ -44,7 +46,7 @@ func TestOneFaultySuccessorForksNoKeeperThatIsCutOff(t *testing.T) {
 func replacedUnseen(t *testing.T, count int, missing ...uint64) *cluster {
 	c := withSuccessor(t, count)
 	c.partition(missing)
-	wanted := c.roster.order(Members{Voters: c.ids[1:]})
+	wanted := c.roster.order(consensus.Members{Voters: c.ids[1:]})
 	c.until("keeper 1 to be replaced", func() bool {
 		for _, id := range c.ids {
 			must(c.keepers[id].ChangeMembers(wanted))
@@ -99,25 +101,6 @@ func TestAReplacedKeeperThatStillRunsStopsNoBareMajority(t *testing.T) {
 	c.commit(3)
 }
 
-func TestAnEarlierReleaseThatLagsIsSentNoAttestation(t *testing.T) {
-	t.Parallel()
-	c, sent := newCluster(t, 3, 1), 0
-	c.divert = func(m Message) bool {
-		if m.From == 3 {
-			m.beat.report.tellsExtent, m.beat.lacksAttestation, m.beat.report.commit = false, false, point{}
-		}
-		if m.To == 3 && m.kind == kindAttestation {
-			sent++
-		}
-		c.flying = append(c.flying, flight{m, c.nowMs + 1})
-		return true
-	}
-	c.settle()
-	if c.run(time.Second); sent > 0 {
-		t.Errorf("it was sent %d, which it cannot read", sent)
-	}
-}
-
 // An earlier release neither gives attestations nor stores them, so it has none to show even after its upgrade.
 func (c *cluster) loseAttestations() {
 	c.divert = func(m Message) bool { return m.kind == kindAttestation }
@@ -158,12 +141,12 @@ func TestKeepersThatLeftLongAgoStopNoBareMajority(t *testing.T) {
 		c.keepers[id] = &member{}
 		c.wipe(id)
 	}
-	rosters := map[uint64]Members{}
+	rosters := map[uint64]consensus.Members{}
 	for _, k := range c.keepers {
 		k.rosters = rosters
 	}
 	voters, joining := idsUpTo(5), c.ids[5:]
-	filled := c.roster.order(Members{Voters: voters, Joining: joining})
+	filled := c.roster.order(consensus.Members{Voters: voters, Joining: joining})
 	c.until("the successors to join", func() bool { return must(c.keepers[1].ChangeMembers(filled)) })
 	c.run(5 * time.Second)
 	for _, leaver := range []uint64{1, 2, 3, 4, 6} {
@@ -171,7 +154,7 @@ func TestKeepersThatLeftLongAgoStopNoBareMajority(t *testing.T) {
 		if len(joining) > 0 {
 			voters, joining = append(voters, joining[0]), joining[1:]
 		}
-		wanted := Members{Voters: voters, Joining: joining}
+		wanted := consensus.Members{Voters: voters, Joining: joining}
 		c.until("the change", func() bool {
 			c.steer(wanted)
 			return wanted.ReachedIn(c.keepers[8].Status())

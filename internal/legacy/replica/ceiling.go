@@ -18,15 +18,15 @@ func (n *Node) acceptStamps(previous int64, entries []*pb.Entry) bool {
 			continue
 		}
 		stamp := stampOfEntry(e)
-		if stamp < latest { // guard: stamp-falls
+		if stamp < latest {
 			return n.refuse("its stamps fall")
 		}
-		if e.GetTerm() == f.term && n.time.Predates(stamp, f.elected) && !n.reportedCommitted(e.GetIndex()) { // guard: stamp-predates
+		if e.GetTerm() == f.term && n.time.Predates(stamp, f.elected) && !n.reportedCommitted(e.GetIndex()) {
 			return n.refuse("its stamps are from before its election")
 		}
 		latest = stamp
 	}
-	if latest > previous && !n.isBelievable(latest) { // guard: stamp-ahead
+	if latest > previous && !n.isBelievable(latest) {
 		return n.refuseUnconfirmed("its stamps are ahead of the keepers' clocks")
 	}
 	if latest > previous {

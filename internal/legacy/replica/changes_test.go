@@ -7,6 +7,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // withTwoJoining returns keepers beside which two more are filled, and have no votes yet.
@@ -18,7 +20,7 @@ func withTwoJoining(t *testing.T, count int) *cluster {
 		c.wipe(id)
 	}
 	for range 50 {
-		c.steer(Members{Voters: idsUpTo(count), Joining: c.ids[count:]})
+		c.steer(consensus.Members{Voters: idsUpTo(count), Joining: c.ids[count:]})
 		c.run(100 * time.Millisecond)
 	}
 	return c
@@ -56,7 +58,7 @@ func forksAfterTwoChanges(t *testing.T, faultyLeader bool) bool {
 		if faultyLeader {
 			leader.link(2).report.commit.index = leader.hard.GetCommit()
 		}
-		c.steer(Members{Voters: c.ids})
+		c.steer(consensus.Members{Voters: c.ids})
 		leader.link(2).report.commit.index = known
 		c.run(5 * time.Millisecond)
 	}
@@ -94,7 +96,7 @@ func TestOneFaultyLeaderThatHidesTwoChangesMakesNoFork(t *testing.T) {
 func twoChangesBehind(t *testing.T) *cluster {
 	c := withTwoJoining(t, 5)
 	c.hideCommits(4, 5)
-	first := c.roster.order(Members{Voters: idsUpTo(6), Joining: []uint64{7}})
+	first := c.roster.order(consensus.Members{Voters: idsUpTo(6), Joining: []uint64{7}})
 	c.until("the first change", func() bool { return must(c.keepers[1].ChangeMembers(first)) })
 	c.run(time.Second)
 	c.partition([]uint64{3})
@@ -142,7 +144,7 @@ func (c *cluster) sendJunkChanges() {
 		c.flying = append(c.flying, flight{liar.address(to, liar.withProof(m)), c.nowMs})
 	}
 	c.stop(1)
-	if c.run(TickInterval); c.keepers[2].chain.last() == index {
+	if c.run(consensus.TickInterval); c.keepers[2].chain.last() == index {
 		c.Fatal("no junk has arrived")
 	}
 }
@@ -171,7 +173,7 @@ func TestOneFaultyNeededLeadersJunkChangesStopNoElection(t *testing.T) {
 func (c *cluster) forksAfterAHiddenPromotion(restarts bool) bool {
 	c.halts = map[uint64]error{} // lets the liar apply its own entries
 	c.hideCommits(3, 4, 5)
-	liar, wanted := c.keepers[1], c.roster.order(Members{Voters: []uint64{1, 2, 3, 4, 6}})
+	liar, wanted := c.keepers[1], c.roster.order(consensus.Members{Voters: []uint64{1, 2, 3, 4, 6}})
 	c.until("the promotion", func() bool {
 		must(liar.ChangeMembers(wanted))
 		return c.keepers[2].isVoter(6)

@@ -10,7 +10,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
+	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
@@ -51,10 +52,10 @@ type member struct {
 	// stored has its attestations.
 	stored []byte
 	// rosters, if set, is shared by all keepers, and has the roster under which each entry was first applied. Otherwise they replay under the latest.
-	rosters map[uint64]Members
+	rosters map[uint64]consensus.Members
 
 	// applyMs, if set, says how long an entry takes to apply. The first of unapplied has taken busyMs so far.
-	applyMs   func(Entry) int64
+	applyMs   func(consensus.Entry) int64
 	unapplied []Batch
 	busyMs    int64
 	// writeMs is how long a write takes. The one under way ends at writtenMs.
@@ -105,8 +106,8 @@ func (c *cluster) start(ids ...uint64) {
 		k := c.keepers[id]
 		k.disk.Crash(nil)
 		k.unapplied = nil
-		k.journal, k.phaseMs = &journal{roster: &c.roster}, c.rand.Int64N(TickInterval.Milliseconds())
-		cfg := NodeConfig{ID: id, Members: c.ids, Keys: replicatest.Keys(id), Log: must(wal.Open(k.disk, wal.Options{})), Attestations: k.stored}
+		k.journal, k.phaseMs = &journal{roster: &c.roster}, c.rand.Int64N(consensus.TickInterval.Milliseconds())
+		cfg := NodeConfig{ID: id, Members: c.ids, Keys: consensustest.Keys(id), Log: must(wal.Open(k.disk, wal.Options{})), Attestations: k.stored}
 		cfg.Clock = func() (int64, int64) {
 			mono := c.nowMs + c.nowMs*k.driftPPM/1e6
 			return epochMs + mono + k.skewMs, mono
@@ -189,7 +190,7 @@ func (c *cluster) run(d time.Duration) {
 		}
 		for _, id := range c.ids {
 			if k := c.keepers[id]; k.Node != nil && !k.paused {
-				if c.nowMs%TickInterval.Milliseconds() == k.phaseMs {
+				if c.nowMs%consensus.TickInterval.Milliseconds() == k.phaseMs {
 					k.Tick()
 				}
 				c.work(id, k)
@@ -319,7 +320,7 @@ func (c *cluster) settle() {
 
 // commit proposes a new item, again at each change of leader, until it is
 // applied, and returns its entry.
-func (c *cluster) commit(via uint64) Entry {
+func (c *cluster) commit(via uint64) consensus.Entry {
 	c.Helper()
 	k, item := c.keepers[via], fmt.Sprint("at ", c.nowMs)
 	var leader uint64

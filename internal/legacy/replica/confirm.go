@@ -46,7 +46,7 @@ func (q *inquiry) isOpen() bool { return q.round > q.answered }
 
 // confirmsReads reports whether a keeper is a follower that can be asked now.
 func (n *Node) confirmsReads(l *link) bool {
-	return l.id != n.leader && n.isVoter(l.id) && n.ready(l.id) && n.sound(l) && (l == n.self || l.report.tellsExtent)
+	return l.id != n.leader && n.isVoter(l.id) && n.ready(l.id) && n.sound(l) && (l == n.self || n.time.Heard(l.id))
 }
 
 // inquire asks each follower about the latest round, and repeats the questions that may be lost.

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // In plain Raft the leader sends every entry to every follower, so its link
@@ -210,7 +212,7 @@ func (n *Node) fill(m waitingAppend) (filled int, done bool) {
 		if c == nil && n.ticks-m.tick < n.copyWaitTicks(m.From) && n.isComing(proposer, name) {
 			return i, false
 		}
-		if c == nil || c.hash != name.hash { // guard: same-copy
+		if c == nil || c.hash != name.hash {
 			n.askForWholeEntries(proposer, m.From)
 			return i, true
 		}
@@ -220,19 +222,19 @@ func (n *Node) fill(m waitingAppend) (filled int, done bool) {
 			e.Data = slices.Clone(c.data) // another entry has these bytes, perhaps with another stamp
 		}
 		c.index = e.GetIndex()
-		setStamp(e, stamp) // guard: stamp-copy
+		setStamp(e, stamp)
 	}
 	return len(m.raft.GetEntries()), true
 }
 
 func (n *Node) copyWaitTicks(leader uint64) int64 {
-	return max(waitTicks, waitTrips*n.link(leader).path.tripMs/TickInterval.Milliseconds())
+	return max(waitTicks, waitTrips*n.link(leader).path.tripMs/consensus.TickInterval.Milliseconds())
 }
 
 func (l *link) findCopy(name copyName) *proposalCopy {
 	byNumber := func(c proposalCopy, number uint64) int { return cmp.Compare(c.number, number) }
-	at, found := slices.BinarySearchFunc(l.copies.kept, name.number, byNumber) // guard: search-copy
-	if !found || l.incarnation != name.incarnation {                           // guard: same-run
+	at, found := slices.BinarySearchFunc(l.copies.kept, name.number, byNumber)
+	if !found || l.incarnation != name.incarnation {
 		return nil
 	}
 	return &l.copies.kept[at]

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 const largeBytes = 256 << 10
@@ -19,14 +21,14 @@ func large(name string) string { return strings.Repeat(fmt.Sprintf("%-32s", name
 // naming returns keepers that have run long enough for the leader to name copies.
 func naming(t *testing.T, count int) *cluster {
 	c := running(t, count)
-	c.run(time.Duration(backTicks) * TickInterval)
+	c.run(time.Duration(backTicks) * consensus.TickInterval)
 	return c
 }
 
 // expectEverywhere waits until every running keeper has applied the large proposals, and compares their logs.
 func (c *cluster) expectEverywhere(names ...string) {
 	c.Helper()
-	var first []Entry
+	var first []consensus.Entry
 	for _, id := range c.ids {
 		k := c.keepers[id]
 		if k.Node == nil {
@@ -35,7 +37,7 @@ func (c *cluster) expectEverywhere(names ...string) {
 		for _, name := range names {
 			c.until(fmt.Sprintf("keeper %d to apply %q", id, name), func() bool { return k.journal.has(large(name)[:32]) })
 		}
-		var logged []Entry
+		var logged []consensus.Entry
 		for e, err := range Entries(k.cfg.Log, 0, k.applied) {
 			if len(must(e, err).Data) > maxSmallBytes {
 				logged = append(logged, e)
@@ -44,7 +46,7 @@ func (c *cluster) expectEverywhere(names ...string) {
 		if first == nil {
 			first = logged
 		}
-		if !slices.EqualFunc(first, logged, func(a, b Entry) bool {
+		if !slices.EqualFunc(first, logged, func(a, b consensus.Entry) bool {
 			return a.Index == b.Index && a.Stamp == b.Stamp && bytes.Equal(a.Data, b.Data) && string(a.Data) == large(string(a.Data[:32]))
 		}) {
 			c.Errorf("keeper %d's large entries differ", id)

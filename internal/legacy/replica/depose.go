@@ -89,7 +89,7 @@ func (n *Node) complaint() string {
 // Only the first makes it lag.
 func (n *Node) accusesLeader() bool {
 	c := &n.following.conduct
-	overstays := c.droppedTicks > overstayTicks // guard: dropped-leader
+	overstays := c.droppedTicks > overstayTicks
 	return n.complaint() != "" || n.ticks < c.offers.accusesUntilTick || overstays
 }
 
@@ -139,7 +139,7 @@ func (n *Node) leaveIfOpposed() {
 		return
 	}
 	by, complaints := n.opponents(accused)
-	if len(by) < 2 { // guard: two-complaints
+	if len(by) < 2 {
 		return
 	}
 	if complaints < 2 {

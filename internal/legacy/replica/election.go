@@ -114,7 +114,7 @@ func (n *Node) tickElection() {
 	}
 }
 
-func (n *Node) mayCampaign() bool { // guard: may-campaign
+func (n *Node) mayCampaign() bool {
 	// Raft reads every unapplied entry before it campaigns, and after a start
 	// that is a whole epoch.
 	replaying := n.self.standing < current && n.applied < n.hard.GetCommit()
@@ -285,10 +285,10 @@ func (n *Node) takeVote(from *link, message Message) {
 // keepVote checks a vote's signature, and keeps it to show. One that comes late still helps a follower that knows other voters.
 func (n *Node) keepVote(from *link, m Message) bool {
 	e := &n.election
-	if (point{m.signed.index, m.signed.hash}) != e.ownEnd { // guard: vote-names-log
+	if (point{m.signed.index, m.signed.hash}) != e.ownEnd {
 		return false
 	}
-	if m.signed.keeper != from.id || !n.verify(topicVote, leadership{n.hard.GetTerm(), n.cfg.ID}, m.signed) { // guard: vote-is-signed
+	if m.signed.keeper != from.id || !n.verify(topicVote, leadership{n.hard.GetTerm(), n.cfg.ID}, m.signed) {
 		return false
 	}
 	if n.isVoter(from.id) && !hasSigner(e.votes, from.id) {

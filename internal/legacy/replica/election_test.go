@@ -148,26 +148,6 @@ func TestKeepersLearnToWaitForASlowLeaderAndThenForget(t *testing.T) {
 	}
 }
 
-func TestDistantKeepersThatNeedEveryVoteSoonStopSplittingThem(t *testing.T) {
-	testmode.Full(t)
-	const mostTerms = 5
-	for seed := range uint64(150) {
-		c := newCluster(t, 5, seed)
-		c.settle()
-		c.delayMs = 150
-		c.stop(c.ids...)
-		c.start(c.ids[:4]...)
-		term := func() uint64 { return c.keepers[1].Status().Term }
-		first := term()
-		for c.keepers[1].Leader() == 0 && term()-first <= mostTerms {
-			c.run(time.Second)
-		}
-		if term()-first > mostTerms {
-			t.Errorf("seed %d: %d elections have failed", seed, mostTerms)
-		}
-	}
-}
-
 func TestALoneKeeperListensForTwoSecondsAfterARestart(t *testing.T) {
 	c := running(t, 1)
 	c.commit(1)

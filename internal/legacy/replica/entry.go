@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
@@ -40,8 +41,8 @@ func unframe(format byte, data []byte) (w uint64, payload []byte, ok bool) {
 
 // newProposal copies data into an entry that the leader has yet to stamp.
 func newProposal(data []byte) (*pb.Entry, error) {
-	if len(data) > MaxProposal {
-		return nil, ErrTooLarge
+	if len(data) > consensus.MaxProposal {
+		return nil, consensus.ErrTooLarge
 	}
 	if len(data) == 0 {
 		return nil, errors.New("the proposal is empty")
@@ -75,9 +76,9 @@ func nameOf(e *pb.Entry) (copyName, bool) {
 	return copyName{word(name, 0), word(name, 1), word(name, 2), digest(name[3*8:])}, true
 }
 
-func proposalOf(e *pb.Entry) (Entry, bool) {
+func proposalOf(e *pb.Entry) (consensus.Entry, bool) {
 	stamp, data, ok := unframe(formatProposal, e.GetData())
-	return Entry{Index: e.GetIndex(), Stamp: int64(stamp), Data: data}, ok && len(data) > 0 && e.GetType() == pb.EntryNormal
+	return consensus.Entry{Index: e.GetIndex(), Stamp: int64(stamp), Data: data}, ok && len(data) > 0 && e.GetType() == pb.EntryNormal
 }
 
 func rejoinOf(e *pb.Entry) (incarnation uint64, ok bool) {
@@ -99,12 +100,12 @@ func checkFormat(e *pb.Entry) error {
 
 // Entries yields the proposals from one index to another, inclusive. They
 // must have been applied. If they have been compacted, it yields an error.
-func Entries(log *wal.Log, from, to uint64) iter.Seq2[Entry, error] {
-	return func(yield func(Entry, error) bool) {
+func Entries(log *wal.Log, from, to uint64) iter.Seq2[consensus.Entry, error] {
+	return func(yield func(consensus.Entry, error) bool) {
 		for next := max(from, bootstrapIndex+1); next <= to; {
 			page, err := log.Entries(next, to+1, maxMessageBytes)
 			if err != nil {
-				yield(Entry{}, fmt.Errorf("reading entry %d: %w", next, err))
+				yield(consensus.Entry{}, fmt.Errorf("reading entry %d: %w", next, err))
 				return
 			}
 			for _, e := range page {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
 )
 
@@ -41,7 +42,7 @@ func (n *Node) isQuorum(leader uint64, has func(id uint64) bool) bool {
 	if most(n.voters(), has) || n.isMajorityOf(n.roster, leader, has) || most(union(n.voters(), n.roster), has) || n.isConfiguredQuorum(leader, has) {
 		return true
 	}
-	return n.isAttestedQuorum(leader, has) || n.isLaterQuorum(leader, has) // guard: missed-change
+	return n.isAttestedQuorum(leader, has) || n.isLaterQuorum(leader, has)
 }
 
 // isConfiguredQuorum counts by the keepers that are named outside the data folder. An empty disk is part of no quorum.
@@ -90,7 +91,7 @@ func (n *Node) follow(from *link, m Message) bool {
 	votes := slices.DeleteFunc(m.votes, func(vote signed) bool { return !n.verify(topicVote, claimed, vote) })
 	elected := n.isQuorum(from.id, func(id uint64) bool { return hasSigner(votes, id) })
 	seconded := slices.ContainsFunc(n.links, func(l *link) bool { return l != from && l.report.follows == claimed })
-	if !elected && !seconded { // guard: leader-was-elected
+	if !elected && !seconded {
 		return false
 	}
 	n.following = following{leadership: claimed, acked: map[uint64]uint64{}}
@@ -132,7 +133,7 @@ func (n *Node) provenCommit(m Message) *uint64 {
 		}
 	}
 	f.awaited = later
-	return new(min(claimed, max(f.proven, n.committedElsewhere()))) // guard: commit-is-proven
+	return new(min(claimed, max(f.proven, n.committedElsewhere())))
 }
 
 func (n *Node) countAck(ack signed) {
@@ -174,19 +175,19 @@ func (n *Node) keepAck(from *link, m Message) bool {
 		return true
 	}
 	at, held := n.chain.at(index)
-	if !held || ack.keeper != from.id || ack.index != index || ack.hash != at.hash { // guard: ack-matches
+	if !held || ack.keeper != from.id || ack.index != index || ack.hash != at.hash {
 		return false
 	}
 	if index <= max(n.hard.GetCommit(), from.acked) {
 		return true // it commits nothing, so its signature is not needed
 	}
-	if !n.verify(topicAck, leadership{n.hard.GetTerm(), n.cfg.ID}, ack) { // guard: ack-is-signed
+	if !n.verify(topicAck, leadership{n.hard.GetTerm(), n.cfg.ID}, ack) {
 		return false
 	}
 	acks := slices.DeleteFunc(n.tenure.acks, func(s signed) bool { return s.keeper == from.id && s.index < index })
 	if !hasSigner(acks, from.id) {
 		acks = append(acks, ack)
 	}
-	n.tenure.acks = acks[max(len(acks)-MaxMembers, 0):]
+	n.tenure.acks = acks[max(len(acks)-consensus.MaxMembers, 0):]
 	return true
 }

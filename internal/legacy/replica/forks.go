@@ -23,8 +23,6 @@ type report struct {
 	snapshot signed
 	// complains is set if it wants that leader deposed, and weary if it wants it relieved.
 	complains, weary bool
-	// tellsExtent is set if its release answers kindAskExtent. That one also heeds weary, and reads attestations.
-	tellsExtent bool
 }
 
 // history is how another keeper's committed log compares with this one.
@@ -40,7 +38,7 @@ type history struct {
 func (n *Node) report() report {
 	committed, _ := n.chain.at(n.hard.GetCommit())
 	return report{
-		follows: n.following.leadership, head: n.following.head, complains: n.accusesLeader(), weary: n.isWeary(), tellsExtent: true,
+		follows: n.following.leadership, head: n.following.head, complains: n.accusesLeader(), weary: n.isWeary(),
 		commit: point{n.hard.GetCommit(), committed.hash}, snapshot: n.snapshots.signed,
 	}
 }
@@ -127,7 +125,7 @@ func (n *Node) haltIfForked() {
 	// Where most sound keepers have one history, only the rest halt.
 	sound := len(n.voters()) - 1
 	proven := len(differing) > 1 || len(differing) == 1 && len(convicted) > 0
-	if !proven || 2*len(differing) < sound { // guard: halt-on-fork
+	if !proven || 2*len(differing) < sound {
 		n.unforkedTick = n.ticks
 	}
 	if n.ticks-n.unforkedTick > liveTicks {

@@ -8,7 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
+	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
@@ -49,7 +50,7 @@ func TestRunnerReturnsAfterFiveMinutesThoughItsSyncStillHangs(t *testing.T) {
 		d := &hangingDisk{FS: memory(), mended: make(chan struct{})}
 		defer close(d.mended)
 		bootstrap(t, d, idsUpTo(1))
-		r := must(NewRunner(Config{ID: 1, Data: memdisk.New(), Members: idsUpTo(1), Keys: replicatest.Keys(1), Log: must(wal.Open(d, wal.Options{})), Machine: &journal{}}))
+		r := must(NewRunner(consensus.Config{ID: 1, Data: memdisk.New(), Members: idsUpTo(1), Keys: consensustest.Keys(1), Log: must(wal.Open(d, wal.Options{})), Machine: &journal{}}))
 		exit := make(chan error, 1)
 		go func() { exit <- r.Run(t.Context()) }()
 		time.Sleep(time.Second)
@@ -70,7 +71,7 @@ func TestRunnerHaltsOnceItsNodeHasNotRunForFiveMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := memory()
 		bootstrap(t, d, idsUpTo(1))
-		r := must(NewRunner(Config{ID: 1, Data: memdisk.New(), Members: idsUpTo(1), Keys: replicatest.Keys(1), Log: must(wal.Open(d, wal.Options{})), Machine: &journal{}}))
+		r := must(NewRunner(consensus.Config{ID: 1, Data: memdisk.New(), Members: idsUpTo(1), Keys: consensustest.Keys(1), Log: must(wal.Open(d, wal.Options{})), Machine: &journal{}}))
 		start := time.Now()
 		if err := r.watchTicks(t.Context()); err == nil || time.Since(start).Truncate(time.Minute) != 5*time.Minute {
 			t.Errorf("after %v it returned %v", time.Since(start), err)

@@ -6,10 +6,12 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // maxLinks bounds the keepers that a faulty leader can make a node keep track of.
-const maxLinks = 4 * MaxMembers
+const maxLinks = 4 * consensus.MaxMembers
 
 // link is what a node knows of one run of one keeper, itself included.
 type link struct {
@@ -107,7 +109,7 @@ func (n *Node) send(to uint64, m Message) {
 	n.out.Messages = append(n.out.Messages, n.address(to, m))
 }
 
-func (n *Node) sendRaft(m *pb.Message) { // guard: send-raft
+func (n *Node) sendRaft(m *pb.Message) {
 	if m.GetTo() == phantom || m.GetType() == pb.MsgApp && m.GetIndex() < n.chain.base {
 		return
 	}
@@ -167,7 +169,7 @@ func (n *Node) takeBeat(from *link, b beat) {
 	n.takeReport(from, b.report)
 	n.showAttestations(from, b)
 	from.progress.pace, from.progress.toldMs = b.pace, b.echoMs
-	from.wantsWhole = b.wantsWhole // guard: wants-whole
+	from.wantsWhole = b.wantsWhole
 	from.installing = b.installing
 	if first {
 		n.sendBeat(from) // so that clocks can be read before the first election ends

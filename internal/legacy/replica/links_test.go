@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // uplinks limits what each keeper sends. Its busy connections share that equally, and urgent messages are free.
@@ -103,7 +105,7 @@ func (b *burst) step(via uint64) bool {
 	return underWay > 0
 }
 
-func (b *burst) applied(id uint64, e Entry) {
+func (b *burst) applied(id uint64, e consensus.Entry) {
 	if o := b.offers[binary.BigEndian.Uint64(e.Data)]; o.via == id && !o.done {
 		o.done = true
 		if len(o.data) < burstEntryBytes {
@@ -151,7 +153,7 @@ func playBurst(bench *testing.B, mbit int, proposers []uint64, killed uint64) {
 		b.left[id] = burstEntries / len(proposers)
 	}
 	for id, k := range c.keepers {
-		k.applyMs = func(e Entry) int64 {
+		k.applyMs = func(e consensus.Entry) int64 {
 			b.applied(id, e)
 			return 0
 		}

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
@@ -16,7 +17,9 @@ import (
 
 func (c *cluster) changeTo(voters []uint64) {
 	c.Helper()
-	c.until("the keepers to change", func() bool { return must(c.keepers[1].ChangeMembers(c.roster.order(Members{Voters: voters}))) })
+	c.until("the keepers to change", func() bool {
+		return must(c.keepers[1].ChangeMembers(c.roster.order(consensus.Members{Voters: voters})))
+	})
 }
 
 // fromBeforeTheChain returns three stopped keepers, of which some have "x" in a snapshot that nobody has signed.
@@ -105,7 +108,7 @@ func withSuccessor(t *testing.T, count int) *cluster {
 	c, successor := running(t, count), uint64(count+1)
 	c.ids, c.keepers[successor] = idsUpTo(count+1), &member{}
 	c.wipe(successor)
-	joining := c.roster.order(Members{Voters: idsUpTo(count), Joining: []uint64{successor}})
+	joining := c.roster.order(consensus.Members{Voters: idsUpTo(count), Joining: []uint64{successor}})
 	c.until("the successor to join", func() bool { return must(c.keepers[1].ChangeMembers(joining)) })
 	c.settle()
 	return c
@@ -122,7 +125,7 @@ func TestKeepersThatMissedAReplacementFollowTheSuccessor(t *testing.T) {
 		c := withSuccessor(t, count)
 		c.partition(missing)
 		c.run(2 * time.Second)
-		wanted := c.roster.order(Members{Voters: c.ids[1:]})
+		wanted := c.roster.order(consensus.Members{Voters: c.ids[1:]})
 		c.until("keeper 1 to be replaced", func() bool {
 			for _, id := range c.ids {
 				must(c.keepers[id].ChangeMembers(wanted))
@@ -177,7 +180,7 @@ func TestAKeeperThatMissedSeveralRemovalsFollowsTheLeaderThatItElects(t *testing
 func TestAKeeperThatDropsALoggedEntryCatchesUpByASnapshot(t *testing.T) {
 	c := running(t, 3)
 	c.divert = func(m Message) bool {
-		return m.To == 3 && m.checkEachProposal(func(data []byte) error { return map[string]error{"heavy": ErrTooLarge}[string(data)] }) != nil
+		return m.To == 3 && m.checkEachProposal(func(data []byte) error { return map[string]error{"heavy": consensus.ErrTooLarge}[string(data)] }) != nil
 	}
 	c.propose(1, "heavy")
 	settled := c.commit(1).Index

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/support/bounded"
 )
 
@@ -23,8 +24,8 @@ type membership struct {
 
 // checkMembers takes a sorted list.
 func checkMembers(ids []uint64) error {
-	if len(ids) == 0 || len(ids) > MaxMembers {
-		return fmt.Errorf("a record needs 1 to %d keepers, not %d", MaxMembers, len(ids))
+	if len(ids) == 0 || len(ids) > consensus.MaxMembers {
+		return fmt.Errorf("a record needs 1 to %d keepers, not %d", consensus.MaxMembers, len(ids))
 	}
 	var previous uint64
 	for _, id := range ids {
@@ -92,7 +93,7 @@ func (n *Node) applyMembers(b Batch) {
 	kind, id := change.GetType(), change.GetNodeId()
 	at, _ := n.chain.at(b.lastIndex())
 	// Earlier releases carried out every change.
-	if at.isChained() && !n.leadsTowards(b.result.wanted, kind, id) { // guard: roster-names-members
+	if at.isChained() && !n.leadsTowards(b.result.wanted, kind, id) {
 		n.cfg.Logger.Warn("skipped a change of keepers that the roster does not call for", "change", kind, "of", id)
 		n.attestApplied()
 		return
@@ -105,7 +106,7 @@ func (n *Node) applyMembers(b Batch) {
 }
 
 // leadsTowards reports whether steer could make a change on its way to the wanted members.
-func (n *Node) leadsTowards(wanted Members, kind pb.ConfChangeType, id uint64) bool {
+func (n *Node) leadsTowards(wanted consensus.Members, kind pb.ConfChangeType, id uint64) bool {
 	named := slices.Contains(wanted.All(), id)
 	switch kind {
 	case pb.ConfChangeAddLearnerNode:
@@ -141,7 +142,7 @@ func memberChange(kind pb.ConfChangeType, id uint64) *pb.ConfChangeV2 {
 
 // ChangeMembers takes one step towards a set of keepers, if this node leads. Each
 // leader repeats it until it reports that the set is reached.
-func (n *Node) ChangeMembers(wanted Members) (reached bool, err error) {
+func (n *Node) ChangeMembers(wanted consensus.Members) (reached bool, err error) {
 	if err := errors.Join(checkMembers(wanted.Voters), checkMembers(wanted.All())); err != nil {
 		return false, err
 	}
@@ -154,7 +155,7 @@ func (n *Node) ChangeMembers(wanted Members) (reached bool, err error) {
 
 // steer changes one keeper at a time. Newcomers catch up as learners and
 // vote before anyone leaves, so no step lowers the number of good copies.
-func (n *Node) steer(wanted Members) {
+func (n *Node) steer(wanted consensus.Members) {
 	if n.role != raft.StateLeader || n.self.standing < current || n.hasEnded() || !n.lastChangeIsKnown() {
 		return
 	}
@@ -176,7 +177,7 @@ func (n *Node) lastChangeIsKnown() bool {
 	return most(n.voters(), func(id uint64) bool { return id == n.cfg.ID || n.link(id).report.commit.index >= last })
 }
 
-func (n *Node) nextArrival(wanted Members) *pb.ConfChangeV2 {
+func (n *Node) nextArrival(wanted consensus.Members) *pb.ConfChangeV2 {
 	all := wanted.All()
 	for _, id := range n.learners() {
 		if !slices.Contains(all, id) {
@@ -203,7 +204,7 @@ func (n *Node) works(id uint64) bool { return n.ready(id) && n.keepsUp(n.link(id
 
 // nextDeparture removes keepers that do not work first and the leader last, after it
 // has handed over.
-func (n *Node) nextDeparture(wanted Members) *pb.ConfChangeV2 {
+func (n *Node) nextDeparture(wanted consensus.Members) *pb.ConfChangeV2 {
 	all := wanted.All()
 	var leaving uint64
 	var staying, working []uint64

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // steer has every running keeper take a step towards some members, as each does in case it leads.
-func (c *cluster) steer(wanted Members) {
+func (c *cluster) steer(wanted consensus.Members) {
 	for _, id := range c.ids {
 		if k := c.keepers[id]; k.Node != nil {
 			must(k.ChangeMembers(c.roster.order(wanted)))
@@ -21,7 +23,7 @@ func TestAJoiningKeeperIsFilledButGetsNoVote(t *testing.T) {
 	c.propose(1, "x")
 	c.ids, c.keepers[4] = idsUpTo(4), &member{}
 	c.wipe(4)
-	wanted := Members{Voters: idsUpTo(3), Joining: []uint64{4}}
+	wanted := consensus.Members{Voters: idsUpTo(3), Joining: []uint64{4}}
 	for range 30 {
 		c.steer(wanted)
 		c.run(100 * time.Millisecond)
@@ -29,7 +31,9 @@ func TestAJoiningKeeperIsFilledButGetsNoVote(t *testing.T) {
 	if s := c.keepers[4].Status(); s.Recovering || !slices.Equal(s.Members, wanted.Voters) || !wanted.ReachedIn(s) || !slices.Contains(c.applied(4), "x") {
 		t.Errorf("the new keeper has %+v", s)
 	}
-	c.until("it is dropped again", func() bool { return must(c.keepers[1].ChangeMembers(c.roster.order(Members{Voters: idsUpTo(3)}))) })
+	c.until("it is dropped again", func() bool {
+		return must(c.keepers[1].ChangeMembers(c.roster.order(consensus.Members{Voters: idsUpTo(3)})))
+	})
 }
 
 func TestALeavingLeaderPassesOverAKeeperWhoseDiskHangs(t *testing.T) {
@@ -39,7 +43,7 @@ func TestALeavingLeaderPassesOverAKeeperWhoseDiskHangs(t *testing.T) {
 		if busy {
 			c.propose(1, "x")
 		}
-		wanted, lost := Members{Voters: []uint64{2, 3, 4, 5}}, 0
+		wanted, lost := consensus.Members{Voters: []uint64{2, 3, 4, 5}}, 0
 		for round := range 100 {
 			c.steer(wanted)
 			item := fmt.Sprint("post ", round)

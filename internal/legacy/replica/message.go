@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/support/bounded"
 )
@@ -39,6 +40,11 @@ const (
 	// maxUrgentBytes of small proposals in one message may pass bulk data.
 	maxUrgentBytes = 64 << 10
 )
+
+// sinceVersion6 is a bit of a beat's flags. Keepers without it know neither extents nor attestations.
+const sinceVersion6 = 1 << 10
+
+var errVersion5 = errors.New("that keeper runs version 5: roll version 6 through all keepers first, or stop them all and start them on this release")
 
 // Message passes between keepers. It may be lost, delayed, repeated or
 // overtaken.
@@ -108,7 +114,7 @@ func (b beat) appendTo(data []byte) []byte {
 func (b *beat) flags() []*bool {
 	return []*bool{
 		&b.installing, &b.receives, &b.pace.lagging, &b.pace.cutOff, &b.pace.noProofs, &b.pace.clockless, &b.pace.fruitless,
-		&b.count.Ahead, &b.pace.storesVote, &b.report.complains, &b.report.tellsExtent,
+		&b.count.Ahead, &b.pace.storesVote, &b.report.complains, new(true), // sinceVersion6
 		&b.lacksAttestation, &b.report.weary,
 	}
 }
@@ -207,9 +213,12 @@ func DecodeMessage(from, to uint64, data []byte) (Message, error) {
 }
 
 func (m *Message) decodeBody(body []byte) (err error) {
-	isProposal := len(body) > prefixSize && len(body) <= prefixSize+MaxProposal && body[0] == formatProposal
+	isProposal := len(body) > prefixSize && len(body) <= prefixSize+consensus.MaxProposal && body[0] == formatProposal
 	switch {
 	case m.kind == kindBeat && len(body) == beatSize:
+		if word(body, 3)&sinceVersion6 == 0 {
+			return errVersion5
+		}
 		m.beat = decodeBeat(body)
 		return nil
 	case m.kind == kindProbe && len(body) == probeBytes:

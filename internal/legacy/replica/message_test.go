@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"testing"
 	"time"
 
@@ -104,4 +106,16 @@ func FuzzStoredEntry(f *testing.F) {
 			t.Errorf("%x was read as %+v", data, body)
 		}
 	})
+}
+
+func TestABeatOfVersion5IsRefusedWithTheWayOut(t *testing.T) {
+	const flagsEnd = headerSize + 4*8
+	data := must(Message{kind: kindBeat, sender: 1}.Encode())
+	if flags := binary.BigEndian.Uint16(data[flagsEnd-2:]); flags != sinceVersion6 {
+		t.Errorf("version 6 would read the flags %b", flags)
+	}
+	clear(data[flagsEnd-2 : flagsEnd])
+	if _, err := DecodeMessage(1, 2, data); !errors.Is(err, errVersion5) {
+		t.Errorf("it gives %v", err)
+	}
 }

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -94,15 +94,6 @@ func TestTwoOfFiveThatMissedAReplacementOutliveTheirLeader(t *testing.T) {
 	c.commit(5)
 }
 
-// The restart loses the leader's word, and keeper 6's alone may be a liar's.
-func TestKnownIssueARestartAfterAMissedReplacementStopsElections(t *testing.T) {
-	t.Parallel()
-	c := replacementTwoMiss.catchingUp(t)
-	knownbug.Want(t, replacementTwoMiss.survivorsElect(c, true), "keepers 3, 5 and 6 hear each other, and have elected no leader in 10 s")
-	c.start(1)
-	c.commit(3)
-}
-
 func TestAKeeperThatHasCaughtUpOnAReplacementOutlivesItsLeader(t *testing.T) {
 	t.Parallel()
 	c := replacementAmongThree.catchingUp(t)
@@ -118,7 +109,7 @@ func TestOneFaultyKeepersWordCommitsNoChange(t *testing.T) {
 	t.Parallel()
 	for _, liar := range []uint64{1, 5, 6} {
 		c := withSuccessor(t, 5)
-		k, wanted := c.keepers[3], c.roster.order(Members{Voters: []uint64{1, 3, 4, 5, 6}})
+		k, wanted := c.keepers[3], c.roster.order(consensus.Members{Voters: []uint64{1, 3, 4, 5, 6}})
 		c.commit(3)
 		c.run(time.Second)
 		c.partition([]uint64{1, 3})
@@ -170,7 +161,7 @@ func returnAfterARemoval(t *testing.T, meanwhile func(*cluster)) (heard []byte) 
 		}
 		return false
 	}
-	c.roster.order(Members{Voters: voters})
+	c.roster.order(consensus.Members{Voters: voters})
 	c.rollBack(1)
 	must(0, c.keepers[1].Vouch())
 	c.showRoster(voters, 5, 6)

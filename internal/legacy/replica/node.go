@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
@@ -36,7 +37,7 @@ type NodeConfig struct {
 	// Members are the keepers named outside the data folder. The log decides
 	// who votes; these only serve a keeper whose disk may be old or empty.
 	Members []uint64
-	Keys    Keys
+	Keys    consensus.Keys
 	Log     *wal.Log
 	Clock   recordtime.Clock
 	// ProofsStalled, if set, reports whether too few keepers answer for this one to store a proof. It must not block.
@@ -115,7 +116,7 @@ type Node struct {
 	unforkedTick int64
 	lastSigned   struct{ statement, signature []byte }
 
-	disk   DiskEnd
+	disk   consensus.DiskEnd
 	writes writes
 
 	election  election
@@ -226,7 +227,7 @@ func (n *Node) Tick() {
 		n.refilled += refillBytes
 		n.self.heardTick = n.ticks
 		if n.writes.tick(n.ticks); n.ticks-n.writes.writtenTick > deadDiskTicks {
-			n.err = fmt.Errorf("the disk has finished no write for %v", deadDiskTicks*TickInterval)
+			n.err = fmt.Errorf("the disk has finished no write for %v", deadDiskTicks*consensus.TickInterval)
 		}
 		if n.ticks%ticksASecond == 0 {
 			n.time.FollowLeader()
@@ -312,7 +313,7 @@ func (n *Node) Propose(data []byte) error {
 		return err
 	}
 	if n.leader == raft.None {
-		return ErrNoLeader
+		return consensus.ErrNoLeader
 	}
 	n.propose([]*pb.Entry{proposal})
 	return nil

@@ -121,12 +121,12 @@ func (n *Node) noteLogged(e *pb.Entry, payload digest) {
 		return
 	}
 	o.index = e.GetIndex()
-	if o.isPlea { // guard: stamp-of-plea
+	if o.isPlea {
 		return
 	}
 	newest := c.offers.newestLike(o)
 	*newest = max(*newest, o.firstTick)
-	if e.GetTerm() == n.following.term && n.time.Predates(stampOfEntry(e), o.made) { // guard: stamp-lags
+	if e.GetTerm() == n.following.term && n.time.Predates(stampOfEntry(e), o.made) {
 		c.lag.note("its stamps lag behind the keepers' clocks", n.ticks)
 	} else {
 		c.lag = grievance{}
@@ -211,7 +211,7 @@ func (all *offers) countLate(isLate bool) {
 
 // isExcused reports whether a sound leader may not have committed a proposal yet. Probes that have come back behind it show that nothing is in its way.
 func (all *offers) isExcused(o *offered, returnedTick int64) bool {
-	if all.lateTicks == starvedTicks { // guard: starved-follower
+	if all.lateTicks == starvedTicks {
 		return false
 	}
 	// Only a large proposal can rightly take longer than later ones.

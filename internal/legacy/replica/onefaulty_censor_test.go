@@ -90,13 +90,15 @@ func TestOneFaultyLeaderThatCensorsFollowersInTurnIsDeposed(t *testing.T) {
 	}
 }
 
-// forbidRelief has keeper 5 pass for an earlier release, so that only a deposing ends a slow leader's lead. Call it after setting divert.
+// forbidRelief hides that followers are weary, so that only a deposing ends a slow leader's lead. Call it after setting divert.
 func (c *cluster) forbidRelief() {
 	divert := c.divert
 	c.divert = func(m Message) bool {
-		if m.From == 5 && m.kind == kindBeat {
-			m.beat.report.tellsExtent = false
-			c.flying = append(c.flying, flight{m, c.nowMs})
+		if m.kind == kindBeat && m.beat.report.weary {
+			m.beat.report.weary = false
+			if !divert(m) {
+				c.flying = append(c.flying, flight{m, c.nowMs})
+			}
 			return true
 		}
 		return divert(m)

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -48,7 +49,7 @@ func TestOneFaultyFollowerFillsNoDisk(t *testing.T) {
 		c.nearlyUseUpRations(c.ids...)
 		for i := range 20 {
 			flood(c, fmt.Sprint("junk ", i))
-			c.run(TickInterval)
+			c.run(consensus.TickInterval)
 		}
 		c.commit(2)
 		if size := c.junkBytesOn(2); size > leftBytes+largeBytes || !c.leads(1) {

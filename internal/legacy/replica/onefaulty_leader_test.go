@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
@@ -56,7 +57,7 @@ func TestOneFaultyLeadersFallingStampHaltsNobody(t *testing.T) {
 	c := naming(t, 5)
 	last := c.commit(1)
 	leader := c.keepers[1]
-	leader.applyMs = func(Entry) int64 { return time.Hour.Milliseconds() } // or it would halt itself
+	leader.applyMs = func(consensus.Entry) int64 { return time.Hour.Milliseconds() } // or it would halt itself
 	leader.input(func() {
 		leader.append([]*pb.Entry{{Data: frame(formatProposal, uint64(last.Stamp-1), []byte("early"))}})
 	})
@@ -212,7 +213,7 @@ func TestOneFaultyLeadersReadIndexHoldsUpNoLaterRead(t *testing.T) {
 
 func TestOneFaultyLeaderCannotBlockItsOwnRemoval(t *testing.T) {
 	c := naming(t, 5)
-	wanted := c.roster.order(Members{Voters: []uint64{2, 3, 4, 5}})
+	wanted := c.roster.order(consensus.Members{Voters: []uint64{2, 3, 4, 5}})
 	c.commit(2)
 	for range 70 {
 		for _, id := range wanted.Voters {

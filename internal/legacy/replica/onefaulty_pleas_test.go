@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -36,20 +37,20 @@ func TestOneFaultyLeaderThatLeavesOutOnePostIsWaitedOutByAllFollowers(t *testing
 	testmode.Full(t)
 	for _, itemOf := range []func(string) string{small, large} {
 		// The post comes at each point between two probes.
-		for wait := time.Duration(0); wait < time.Second; wait += 2 * TickInterval {
+		for wait := time.Duration(0); wait < time.Second; wait += 2 * consensus.TickInterval {
 			c := naming(t, 5)
 			c.run(wait)
 			c.divert = censorWord("victim")
 			post := itemOf("victim")
 			_ = c.keepers[2].Propose([]byte(post))
 			c.run(spareOfASafePost)
-			for took := spareOfASafePost; !c.keepers[2].journal.has(post[:min(len(post), 32)]); took += TickInterval {
+			for took := spareOfASafePost; !c.keepers[2].journal.has(post[:min(len(post), 32)]); took += consensus.TickInterval {
 				if !c.holdsHeartbeats(3) || !c.holdsHeartbeats(4) || !c.holdsHeartbeats(5) || took > 8*time.Second {
 					t.Fatalf("after %v a post of %d bytes is not in the log, and keeper 3 has %+v", took, len(post), c.keepers[3].Status())
 				}
-				c.run(TickInterval)
+				c.run(consensus.TickInterval)
 			}
-			c.run(TickInterval)
+			c.run(consensus.TickInterval)
 			if c.leads(1) || c.holdsHeartbeats(3) {
 				t.Errorf("once the post is in the log, keeper 3 has %+v", c.keepers[3].Status())
 			}
@@ -64,7 +65,7 @@ func TestOneFaultyLeaderCannotHideALargePostAmongOthers(t *testing.T) {
 	c.propose(2, large("victim"))
 	for i := range 10 {
 		c.propose(2, large(fmt.Sprint("other ", i)))
-		c.run(2 * TickInterval)
+		c.run(2 * consensus.TickInterval)
 	}
 	if !c.holdsHeartbeats(3) {
 		t.Errorf("keeper 3 has %+v", c.keepers[3].Status())
@@ -82,7 +83,7 @@ func TestOneFaultyFollowersPleasHoldNoHeartbeatAndFillNoLog(t *testing.T) {
 	c := naming(t, 5)
 	for i := range 100 {
 		c.pleadFalsely(5, large(fmt.Sprint("junk ", i)), 2, 3, 4)
-		c.run(TickInterval)
+		c.run(consensus.TickInterval)
 		if c.holdsHeartbeats(2) || !c.leads(1) {
 			t.Fatalf("keeper 2 has %+v", c.keepers[2].Status())
 		}

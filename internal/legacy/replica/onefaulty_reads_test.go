@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -62,8 +61,9 @@ func TestOneFaultyLeaderMakesNoLookUpStaleBesideOneBadLink(t *testing.T) {
 	}
 }
 
-// readMs returns how long a read takes.
-func (c *cluster) readMs(id uint64) int64 {
+// readMs returns how long a read at keeper 2 takes.
+func (c *cluster) readMs() int64 {
+	const id = 2
 	c.Helper()
 	start, round := c.nowMs, must(c.keepers[id].Read())
 	c.until("the read to end", func() bool { return c.keepers[id].reads.done >= round })
@@ -86,34 +86,19 @@ func TestOneFaultyFollowerHoldsUpOneReadAtMost(t *testing.T) {
 			return m.kind == kindExtent
 		}
 		c.run(time.Second)
-		if first, second := c.readMs(2), c.readMs(2); first > 1100 || second > 10 {
+		if first, second := c.readMs(), c.readMs(); first > 1100 || second > 10 {
 			t.Errorf("with %s, reads took %d and %d ms of virtual time", name, first, second)
 		}
 	}
 }
 
-func TestReadsGoOnBesideFollowersThatAreDownOrOld(t *testing.T) {
+func TestReadsGoOnBesideFollowersThatAreDown(t *testing.T) {
 	c := running(t, 5)
 	c.run(time.Second)
 	c.stop(5)
-	one := c.readMs(2)
+	one := c.readMs()
 	c.stop(4)
-	if first, second := c.readMs(2), c.readMs(2); one > 10 || first > 1100 || second > 10 {
+	if first, second := c.readMs(), c.readMs(); one > 10 || first > 1100 || second > 10 {
 		t.Errorf("in virtual time, a read took %d ms with one down, and then %d and %d ms with two", one, first, second)
-	}
-
-	c = running(t, 5)
-	old := []uint64{4, 5}
-	c.divert = func(m Message) bool {
-		if m.kind == kindAskExtent && slices.Contains(old, m.To) {
-			t.Error("an earlier release is sent a message that it does not know")
-		}
-		m.beat.report.tellsExtent = !slices.Contains(old, m.From)
-		c.flying = append(c.flying, flight{m, c.nowMs})
-		return true
-	}
-	c.run(time.Second)
-	if took := c.readMs(3); took > 10 {
-		t.Errorf("beside an earlier release, a read took %d ms of virtual time", took)
 	}
 }

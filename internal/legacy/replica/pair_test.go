@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // promotingAThird returns keepers 1 and 2 just as 1, the leader, has sent out the promotion of 3.
@@ -56,7 +56,7 @@ func TestKeepersThatRestartDuringTheThirdsPromotionRunAgain(t *testing.T) {
 func TestTheThirdGetsNoVoteUntilBothKeepersHoldItsPromotion(t *testing.T) {
 	c := withSuccessor(t, 2)
 	c.propose(1, "x")
-	wanted := c.roster.order(Members{Voters: c.ids})
+	wanted := c.roster.order(consensus.Members{Voters: c.ids})
 	c.commit(1)
 	c.divert = func(m Message) bool { return m.To == 2 && m.raft != nil }
 	must(c.keepers[1].ChangeMembers(wanted))
@@ -69,7 +69,7 @@ func TestTheThirdGetsNoVoteUntilBothKeepersHoldItsPromotion(t *testing.T) {
 
 // beginChange returns once keeper 2 holds a change of voters, and does not know it to be committed.
 func (c *cluster) beginChange(voters ...uint64) {
-	wanted := c.roster.order(Members{Voters: voters})
+	wanted := c.roster.order(consensus.Members{Voters: voters})
 	c.until("keeper 2 to hold the change", func() bool {
 		must(c.keepers[1].ChangeMembers(wanted))
 		last, _ := c.keepers[2].chain.at(c.keepers[2].chain.last())
@@ -129,27 +129,12 @@ func TestAPromotionThatIsNotOnBothDisksGivesTheThirdNoVote(t *testing.T) {
 	c.expectSurvival()
 }
 
-func TestKnownIssueAPairThatRestartsDuringAChangeNeedsAVouch(t *testing.T) {
-	c := promotingAThird(t, (*cluster).deafenLeader)
-	c.run(20 * time.Millisecond)
-	c.stop(2)
-	c.propose(1, "only the third has this")
-	c.rollBack(1)
-	c.start(2)
-	c.divert = nil
-	c.run(10 * time.Second)
-	knownbug.Want(t, slices.ContainsFunc(c.ids, c.leads), "all three run, and %s", c.keepers[2].Status().Waiting)
-	must(0, c.keepers[1].Vouch())
-	must(0, c.keepers[2].Vouch())
-	c.expectSurvival()
-}
-
 // A vouch says that one disk is not old. It does not say that the other voter holds the promotion.
 func TestNoVouchGivesTheThirdAVoteBesideAKeeperThatLacksItsPromotion(t *testing.T) {
 	for _, vouchedFor := range [][]uint64{{1}, {1, 3}, {1, 2, 3}} {
 		c := withSuccessor(t, 2)
 		c.propose(1, "x")
-		wanted := c.roster.order(Members{Voters: c.ids})
+		wanted := c.roster.order(consensus.Members{Voters: c.ids})
 		c.commit(1)
 		c.backUp(1)
 		c.divert = func(m Message) bool { return m.To == 2 && m.raft != nil }

@@ -21,7 +21,7 @@ func Peek(log *wal.Log) (*consensus.Peeked, error) {
 	state, err := StateOf(log.SnapshotData())
 	p := &consensus.Peeked{State: state, Commit: hard.GetCommit(), LastIndex: last, IsRafts: true, Closer: log}
 	p.Rank = func() (consensus.Rank, error) { return consensus.Rank{Term: lastTerm, Index: last}, nil }
-	p.Entries = func(from, to uint64) iter.Seq2[Entry, error] { return Entries(log, from, to) }
+	p.Entries = func(from, to uint64) iter.Seq2[consensus.Entry, error] { return Entries(log, from, to) }
 	// An entry of that very term is its leader's, and so are all before it.
 	p.CommitKnowing = func(term, commit uint64) uint64 {
 		index := min(commit, last)

@@ -65,7 +65,7 @@ func (n *Node) takePlea(from *link, m Message) {
 			size += other.size()
 		}
 	}
-	if size > maxPleaBytes { // guard: ration-pleas
+	if size > maxPleaBytes {
 		return
 	}
 	if n.self.standing == current && n.isMember(from.id) && !n.hasPlea(p.hash) && n.charge(&from.reputation.proposed, pleaWeight*int64(p.size())) {
@@ -86,7 +86,7 @@ func (n *Node) proposePlea(p plea) {
 }
 
 func (n *Node) tickPleas() {
-	if n.leader != raft.None && n.role != raft.StateLeader { // guard: plead
+	if n.leader != raft.None && n.role != raft.StateLeader {
 		n.plead(n.link(n.leader))
 	}
 	n.pleas = slices.DeleteFunc(n.pleas, func(p plea) bool { return n.ticks-p.tick >= pleaTicks })

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // A keeper can hear and answer the others and still get nothing done: its disk
@@ -14,7 +16,7 @@ import (
 // apply everywhere, or a load that slows all alike, makes no keeper lag.
 
 const (
-	ticksASecond = int64(time.Second / TickInterval)
+	ticksASecond = int64(time.Second / consensus.TickInterval)
 	// A keeper lags if it applies nothing for stuckTicks while most others are
 	// ahead of it, or for behindTicks while any is. It also lags if it does
 	// apply, but is behindTicks behind most others.
@@ -25,7 +27,7 @@ const (
 
 	// A process that runs less than a quarter of the time gathers lost time: each gap
 	// between ticks adds what it has over fairGapMs, and a shorter gap takes some off.
-	fairGapMs = 4 * int64(TickInterval/time.Millisecond)
+	fairGapMs = 4 * int64(consensus.TickInterval/time.Millisecond)
 	// One gap counts for at most longestGapMs, so that a single pause starves nobody.
 	longestGapMs = 1500
 	// A keeper lags if it has starvedMs of lost time while most others have at most calmMs.
@@ -154,7 +156,7 @@ func (n *Node) findLag() string {
 	case stuck && n.complaint() != "":
 		// The others go on under that leader, so the operator must look at this keeper first.
 		return lagStuck
-	case n.reach.trouble != "" && slices.ContainsFunc(others, reachesOthers): // guard: unsound-links
+	case n.reach.trouble != "" && slices.ContainsFunc(others, reachesOthers):
 		return n.reach.trouble
 	case (p.lostMs >= starvedMs || lagging && p.lostMs > calmMs) && most(others, calm):
 		return lagStarved

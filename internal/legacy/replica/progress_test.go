@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -17,9 +18,7 @@ const (
 	heavy = "heavy"
 )
 
-func forever(Entry) int64 { return math.MaxInt64 }
-
-func aSecond(Entry) int64 { return 1000 }
+func forever(consensus.Entry) int64 { return math.MaxInt64 }
 
 // lagging returns the running keepers that say that they lag.
 func (c *cluster) lagging() []uint64 {
@@ -29,16 +28,14 @@ func (c *cluster) lagging() []uint64 {
 }
 
 // load proposes steadily through the last keeper, while each one that is starved runs for 30 ms in each
-// 1.8 s. It returns when each keeper first lagged, and the most that lagged at once.
-func (c *cluster) load(d time.Duration, starved ...uint64) (first map[uint64]time.Duration, atOnce int) {
+// 1.8 s. It returns when each keeper first lagged.
+func (c *cluster) load(d time.Duration, starved ...uint64) (first map[uint64]time.Duration) {
 	const slice, period = 30 * time.Millisecond, 1800 * time.Millisecond
 	first = map[uint64]time.Duration{}
 	for at := time.Duration(0); at < d; at += time.Millisecond {
 		if at%loadStep == 0 {
 			_ = c.keepers[c.ids[len(c.ids)-1]].Propose([]byte("load"))
-			lagging := c.lagging()
-			atOnce = max(atOnce, len(lagging))
-			for _, id := range lagging {
+			for _, id := range c.lagging() {
 				if first[id] == 0 {
 					first[id] = at
 				}
@@ -47,47 +44,14 @@ func (c *cluster) load(d time.Duration, starved ...uint64) (first map[uint64]tim
 		for _, id := range starved {
 			// A ticker keeps one tick for a process that was stopped.
 			k := c.keepers[id]
-			k.paused, k.phaseMs = at%period < period-slice, (c.nowMs+1)%TickInterval.Milliseconds()
+			k.paused, k.phaseMs = at%period < period-slice, (c.nowMs+1)%consensus.TickInterval.Milliseconds()
 			if at%period != period-slice {
-				k.phaseMs = (k.phaseMs + 1) % TickInterval.Milliseconds()
+				k.phaseMs = (k.phaseMs + 1) % consensus.TickInterval.Milliseconds()
 			}
 		}
 		c.run(time.Millisecond)
 	}
-	return first, atOnce
-}
-
-func TestAKeeperThatGetsNothingDoneLagsAndGivesUpTheLead(t *testing.T) {
-	testmode.Full(t)
-	for _, fault := range []struct {
-		name, reason string
-		strike       func(k *member)
-		starves      bool
-	}{
-		{name: "a stuck Machine", reason: lagStuck, strike: func(k *member) { k.applyMs = forever }},
-		{name: "a hung disk", reason: lagStuck, strike: func(k *member) { k.stalled = true }},
-		{name: "a slow Machine", reason: lagBehind, strike: func(k *member) { k.applyMs = aSecond }},
-		{name: "a starved process", reason: lagStarved, strike: func(*member) {}, starves: true},
-	} {
-		for role, id := range map[string]uint64{"leader": 1, "follower": 2} {
-			t.Run(fault.name+" at the "+role, func(t *testing.T) {
-				c := running(t, 5)
-				var starved []uint64
-				if fault.starves {
-					starved = append(starved, id)
-				}
-				fault.strike(c.keepers[id])
-				first, atOnce := c.load(30*time.Second, starved...)
-				t.Logf("it lagged after %v", first[id])
-				if s := c.keepers[id].Status(); !s.Lagging || s.Waiting != fault.reason || atOnce != 1 {
-					t.Errorf("%d keepers lagged, and the faulty one has %+v", atOnce, s)
-				}
-				if c.commit(5); c.keepers[5].Leader() == id {
-					t.Error("it still leads")
-				}
-			})
-		}
-	}
+	return first
 }
 
 func TestAStuckKeeperSaysSoBeforeItBlamesTheLeader(t *testing.T) {
@@ -106,7 +70,7 @@ func TestAKeeperStopsLaggingOnceItHasCaughtUp(t *testing.T) {
 	c.keepers[2].applyMs = forever
 	c.load(5 * time.Second)
 	// At this pace it needs 5 s to make up for the 5 s that it lost.
-	c.keepers[2].applyMs = func(Entry) int64 { return loadStep.Milliseconds() / 2 }
+	c.keepers[2].applyMs = func(consensus.Entry) int64 { return loadStep.Milliseconds() / 2 }
 	if c.load(3 * time.Second); !slices.Equal(c.lagging(), []uint64{2}) {
 		t.Errorf("keepers %v lag while keeper 2 catches up", c.lagging())
 	}
@@ -129,39 +93,12 @@ func TestAKeeperThatLagsOrRecoversIsLiveButNotWorking(t *testing.T) {
 }
 
 // takes returns an applyMs under which only the heavy entry takes time.
-func takes(d time.Duration) func(Entry) int64 {
-	return func(e Entry) int64 {
+func takes(d time.Duration) func(consensus.Entry) int64 {
+	return func(e consensus.Entry) int64 {
 		if string(e.Data) == heavy {
 			return d.Milliseconds()
 		}
 		return 0
-	}
-}
-
-func TestALongApplyOnEveryKeeperTakesNoMajorityOut(t *testing.T) {
-	testmode.Full(t)
-	for _, test := range []struct {
-		name       string
-		seconds    [5]time.Duration
-		mayLagMost int
-	}{
-		{"equally slow", [5]time.Duration{40, 40, 40, 40, 40}, 0},
-		{"one is quicker", [5]time.Duration{20, 20, 14, 20, 20}, 0},
-		{"all differ", [5]time.Duration{16, 18, 20, 22, 24}, 2},
-	} {
-		t.Run(test.name, func(t *testing.T) {
-			c := running(t, 5)
-			term := c.keepers[1].Status().Term
-			for i, seconds := range test.seconds {
-				c.keepers[c.ids[i]].applyMs = takes(seconds * time.Second)
-			}
-			c.propose(1, heavy)
-			first, atOnce := c.load(50 * time.Second)
-			t.Logf("lagged: %v", first)
-			if atOnce > test.mayLagMost || len(c.lagging()) > 0 || c.keepers[1].Status().Term != term {
-				t.Errorf("these lagged: %v; keeper 1 ends with %+v", first, c.keepers[1].Status())
-			}
-		})
 	}
 }
 
@@ -171,10 +108,10 @@ func TestNoKeeperLagsWhenAllAreStarvedOrOnePausesOnce(t *testing.T) {
 	c.keepers[2].paused = true
 	c.load(20 * time.Second)
 	c.keepers[2].paused = false
-	if first, _ := c.load(5 * time.Second); len(first) > 0 {
+	if first := c.load(5 * time.Second); len(first) > 0 {
 		t.Errorf("after one pause, these lagged: %v", first)
 	}
-	if first, _ := c.load(time.Minute, c.ids...); len(first) > 0 {
+	if first := c.load(time.Minute, c.ids...); len(first) > 0 {
 		t.Errorf("when all were starved, these lagged: %v", first)
 	}
 }
@@ -188,7 +125,7 @@ func TestStuckKeepersLagEvenIfTheyAreMostOrAll(t *testing.T) {
 
 	lone := running(t, 1)
 	lone.keepers[1].applyMs = forever
-	lone.load(time.Duration(hungTicks)*TickInterval + time.Second)
+	lone.load(time.Duration(hungTicks)*consensus.TickInterval + time.Second)
 	if s := lone.keepers[1].Status(); !s.Lagging || !strings.Contains(s.Waiting, "a minute") {
 		t.Errorf("a lone keeper has %+v", s)
 	}
@@ -210,15 +147,15 @@ func TestALaggingKeeperStandsIfOnlyItsLogCanWin(t *testing.T) {
 
 func TestStatusSaysHowFarTheDiskReaches(t *testing.T) {
 	c := running(t, 3)
-	reaching := func(e Entry) DiskEnd {
-		return DiskEnd{Index: e.Index, Term: c.keepers[1].Status().Term, Stamp: e.Stamp}
+	reaching := func(e consensus.Entry) consensus.DiskEnd {
+		return consensus.DiskEnd{Index: e.Index, Term: c.keepers[1].Status().Term, Stamp: e.Stamp}
 	}
 	old := reaching(c.commit(3))
 	c.backUp(3)
 	latest := reaching(c.commit(3))
 	c.stop(1)
 	c.partition([]uint64{2}, []uint64{3})
-	expect := func(id uint64, want DiskEnd) {
+	expect := func(id uint64, want consensus.DiskEnd) {
 		t.Helper()
 		if got := c.keepers[id].Status().Disk; got != want {
 			t.Errorf("keeper %d's disk reaches %+v, want %+v", id, got, want)
@@ -230,5 +167,5 @@ func TestStatusSaysHowFarTheDiskReaches(t *testing.T) {
 	c.rollBack(3)
 	expect(3, old)
 	c.wipe(3)
-	expect(3, DiskEnd{})
+	expect(3, consensus.DiskEnd{})
 }

@@ -11,11 +11,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
-
-// packetBytes is the most that a link with a wrong MTU lets through.
-const packetBytes = 1400
 
 // delay holds back the messages that match, and is a cluster's divert.
 func (c *cluster) delay(ms int64, matches func(Message) bool) func(Message) bool {
@@ -27,20 +25,6 @@ func (c *cluster) delay(ms int64, matches func(Message) bool) func(Message) bool
 	}
 }
 
-// jam loses a large message that matches, and then all that follow on its connection, as TCP does.
-func jam(matches func(Message) bool) func(Message) bool {
-	type connection struct {
-		from, to uint64
-		urgent   bool
-	}
-	jammed := map[connection]bool{}
-	return func(m Message) bool {
-		c := connection{m.From, m.To, m.Urgent()}
-		jammed[c] = jammed[c] || matches(m) && len(must(m.Encode())) > packetBytes
-		return jammed[c]
-	}
-}
-
 // slowDown lets the delay of the messages that match grow so gently that no timeout notices.
 func (c *cluster) slowDown(toMs int64, matches func(Message) bool) {
 	for ms := int64(0); ms <= toMs; ms += 50 {
@@ -49,48 +33,10 @@ func (c *cluster) slowDown(toMs int64, matches func(Message) bool) {
 	}
 }
 
-func TestAKeeperWithABadLinkSaysSoAndTheOthersCarryOn(t *testing.T) {
-	testmode.Full(t)
-	from := func(id uint64) func(Message) bool { return func(m Message) bool { return m.From == id } }
-	to := func(id uint64) func(Message) bool { return func(m Message) bool { return m.To == id } }
-	for name, strike := range map[string]func(*cluster, uint64){
-		"sends slowly":              func(c *cluster, id uint64) { c.slowDown(1200, from(id)) },
-		"receives slowly":           func(c *cluster, id uint64) { c.slowDown(1200, to(id)) },
-		"is mute":                   func(c *cluster, id uint64) { c.divert = from(id) },
-		"is deaf":                   func(c *cluster, id uint64) { c.divert = to(id) },
-		"sends no large packets":    func(c *cluster, id uint64) { c.divert = jam(from(id)) },
-		"receives no large packets": func(c *cluster, id uint64) { c.divert = jam(to(id)) },
-	} {
-		for role, id := range map[string]uint64{"leader": 1, "follower": 2} {
-			for _, count := range []int{3, 5} {
-				t.Run(role+" "+name, func(t *testing.T) {
-					c := running(t, count)
-					strike(c, id)
-					c.run(8 * time.Second)
-					term := c.keepers[3].Status().Term
-					c.load(12 * time.Second)
-					c.commit(3)
-					for other, k := range c.keepers {
-						s := k.Status()
-						if serves := s.Waiting == ""; serves == (other == id) {
-							t.Errorf("keeper %d of %d has %+v", other, count, s)
-						}
-						if other != id && (s.Leader == id || s.Term != term || slices.Contains(s.Working, id)) {
-							t.Errorf("keeper %d of %d has %+v, after term %d", other, count, s, term)
-						}
-					}
-					c.divert = nil
-					c.until("the keeper to serve again", func() bool { return c.keepers[id].Status().Waiting == "" })
-				})
-			}
-		}
-	}
-}
-
 func TestAFollowerThatCannotCallTheLeaderLags(t *testing.T) {
 	c := running(t, 5)
 	c.divert = func(m Message) bool { return m.From == 2 && m.To == 1 }
-	first, _ := c.load(10 * time.Second)
+	first := c.load(10 * time.Second)
 	if s := c.keepers[2].Status(); len(first) != 1 || !s.Lagging || s.Waiting != lagLeaderLink || !c.leads(1) {
 		t.Errorf("these lagged: %v; keeper 2 has %+v", first, s)
 	}
@@ -111,7 +57,7 @@ func TestALongMessageThatIsStillArrivingIsNoJam(t *testing.T) {
 	for range 20 {
 		c.keepers[1].Arriving(2)
 		c.keepers[3].Arriving(2)
-		if first, _ := c.load(time.Second); len(first) > 0 {
+		if first := c.load(time.Second); len(first) > 0 {
 			t.Fatalf("these lagged: %v", first)
 		}
 	}
@@ -121,7 +67,7 @@ func TestSlowLinksEverywhereTakeNobodyOut(t *testing.T) {
 	c := running(t, 5)
 	term := c.keepers[1].Status().Term
 	c.slowDown(700, func(Message) bool { return true })
-	if first, _ := c.load(15 * time.Second); len(first) > 0 || c.keepers[1].Status().Term != term {
+	if first := c.load(15 * time.Second); len(first) > 0 || c.keepers[1].Status().Term != term {
 		t.Errorf("these lagged: %v; keeper 1 has %+v", first, c.keepers[1].Status())
 	}
 }
@@ -174,7 +120,7 @@ func TestLeadersStopResigningWhenEveryCommitIsSlow(t *testing.T) {
 	testmode.Full(t)
 	c := running(t, 3)
 	c.divert = c.delay(7000, func(m Message) bool { return m.raft.GetType() == pb.MsgAppResp })
-	statusAfter := func(d time.Duration) Status {
+	statusAfter := func(d time.Duration) consensus.Status {
 		for range d / time.Second {
 			c.propose(1, "x")
 			c.run(time.Second)

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 const (
@@ -52,10 +54,10 @@ func (all *answers) doneAt(applied uint64) uint64 {
 // reaches it, all that was committed before the call is applied here.
 func (n *Node) Read() (uint64, error) {
 	if n.self.standing < current {
-		return 0, ErrRecovering
+		return 0, consensus.ErrRecovering
 	}
 	if n.leader == raft.None {
-		return 0, ErrNoLeader
+		return 0, consensus.ErrNoLeader
 	}
 	r := &n.reads
 	idle := r.wanted <= max(r.answered, r.failed)
@@ -147,6 +149,6 @@ const maxUnappliedRounds = 1 << 16
 func (n *Node) finishReads() {
 	r := &n.reads
 	if round := r.leaders.doneAt(n.applied); round > r.done {
-		r.done = max(r.done, min(round, n.confirmedRound())) // guard: read-is-confirmed
+		r.done = max(r.done, min(round, n.confirmedRound()))
 	}
 }

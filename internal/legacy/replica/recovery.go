@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // Raft trusts every keeper to remember its votes and acknowledgements. A disk
@@ -47,7 +49,7 @@ const phantom = math.MaxUint64 - 2
 // last wrote to. The keeper then counts in quorums until it stops.
 func (n *Node) Vouch() error {
 	if n.self.standing == wiped {
-		return ErrEmptyDisk
+		return consensus.ErrEmptyDisk
 	}
 	n.self.standing, n.ending.sure = max(n.self.standing, vouched), true
 	n.cfg.Logger.Warn("this disk is vouched for")

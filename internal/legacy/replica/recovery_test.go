@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
@@ -175,7 +176,7 @@ func TestWipedKeepersNeverFoundASecondRecord(t *testing.T) {
 	for _, id := range c.ids[1:] {
 		c.wipe(id)
 	}
-	if err := c.keepers[2].Vouch(); !errors.Is(err, ErrEmptyDisk) {
+	if err := c.keepers[2].Vouch(); !errors.Is(err, consensus.ErrEmptyDisk) {
 		t.Errorf("vouching for an empty disk gave %v", err)
 	}
 	c.expectStuck(2)
@@ -214,7 +215,7 @@ func TestADiskFromBeforeGrowthDoesNotRunAlone(t *testing.T) {
 	c.keepers[2], c.keepers[3] = &member{}, &member{}
 	c.wipe(2)
 	c.wipe(3)
-	c.until("the new keepers to join", func() bool { return must(c.keepers[1].ChangeMembers(c.roster.order(Members{Voters: c.ids}))) })
+	c.until("the new keepers to join", func() bool { return must(c.keepers[1].ChangeMembers(c.roster.order(consensus.Members{Voters: c.ids}))) })
 	c.propose(1, "x")
 	c.partition([]uint64{1})
 	c.rollBack(1)
@@ -294,7 +295,7 @@ func TestEntriesKeptForASlowFollowerAreNotAppliedTwice(t *testing.T) {
 func TestAChangeOfKeepersOutlastsARestartWithoutThoseThatLeft(t *testing.T) {
 	c := running(t, 5)
 	stay := []uint64{1, 2, 3}
-	c.until("the keepers to change", func() bool { return must(c.keepers[1].ChangeMembers(c.roster.order(Members{Voters: stay}))) })
+	c.until("the keepers to change", func() bool { return must(c.keepers[1].ChangeMembers(c.roster.order(consensus.Members{Voters: stay}))) })
 	c.run(time.Second)
 	c.stop(c.ids...)
 	c.start(stay...)

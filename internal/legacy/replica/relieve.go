@@ -1,7 +1,5 @@
 package replica
 
-import "slices"
-
 // Followers cannot tell a slow leader, or a bad link to it, from one that feigns that. Another leader helps in each case.
 // So two followers whose proposals keep being late have the lead passed on, and nobody is blamed.
 // See journal/bug-96c-a-slow-leader-is-relieved.md.
@@ -28,10 +26,8 @@ func (r *relief) note(leader uint64, now int64) {
 // rests reports whether a keeper is to lead only if no other can.
 func (r relief) rests(id uint64, now int64) bool { return id == r.leader && now-r.tick < banTicks }
 
-// isWeary reports whether this follower wants the lead passed on. Followers of an earlier release would stay with the leader.
+// isWeary reports whether this follower wants the lead passed on.
 func (n *Node) isWeary() bool {
 	all := &n.following.conduct.offers
-	isLate := all.lateTicks >= fruitlessTicks<<all.doublings // guard: weary-follower
-	isOldFollower := func(l *link) bool { return l.id != n.following.leader && !l.report.tellsExtent }
-	return isLate && !slices.ContainsFunc(n.workingVoters(), isOldFollower)
+	return all.lateTicks >= fruitlessTicks<<all.doublings
 }

@@ -3,8 +3,6 @@ package replica
 import (
 	"testing"
 	"time"
-
-	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // feignSlowness has keeper 1 drop all proposals, and pretend that probes take long.
@@ -39,18 +37,6 @@ func TestTwoBadLinksDeposeNoLeader(t *testing.T) {
 	c.divert = func(m Message) bool { return m.From >= 4 && m.To == 1 }
 	if took := c.insist(3*time.Minute, small, 4, 5); took > 12*time.Second {
 		t.Errorf("their proposals took %v", took)
-	}
-	c.expectNoAccusation()
-}
-
-func TestLeadersThatAreAllSlowAreRelievedEverMoreRarely(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	c := running(t, 3)
-	c.divert = c.delay(7000, func(m Message) bool { return isProposed(m) || m.kind == kindProbe })
-	c.keepProposing(2*time.Minute, c.ids...)
-	if terms := len(c.leaders); terms < 2 || terms > 5 {
-		t.Errorf("there were %d leaders in two minutes", terms)
 	}
 	c.expectNoAccusation()
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // delayBulk has the messages on the bulk lanes take that long, and shows them to see.
@@ -110,7 +112,7 @@ func TestReadsAskOnlyAMajorityAndOutlastItsLoss(t *testing.T) {
 		for range reads {
 			lostMs += max(read()-4, 0)
 		}
-		if lostMs > 3*TickInterval.Milliseconds() {
+		if lostMs > 3*consensus.TickInterval.Milliseconds() {
 			t.Errorf("without keepers %v, reads lost %d ms", pair, lostMs)
 		}
 		c.partition()

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 const (
@@ -56,7 +58,7 @@ func (n *Node) tickTenure() {
 	if n.role != raft.StateLeader || n.awaitsSnapshot() {
 		t.fruitfulTick = n.ticks
 	} else if n.time.Agreed() {
-		overdueTicks := max(n.lagMs()-maxLagMs, 0) / TickInterval.Milliseconds()
+		overdueTicks := max(n.lagMs()-maxLagMs, 0) / consensus.TickInterval.Milliseconds()
 		t.fruitfulTick = max(t.fruitfulTick, n.ticks-overdueTicks)
 	}
 	if n.ticks-t.resignedTick > forgiveTicks {
@@ -103,7 +105,7 @@ func (n *Node) checkLeadership() {
 	blocked := n.electionWouldUnblock()
 	// It cannot hand over, since its heir would first need all of its entries.
 	cutOff := n.progress.lag == lagCutOff
-	fruitless := n.fruitlessFor(fruitlessTicks<<max(n.tenure.doublings, n.tenure.hardWon)+slowTicks) && slices.ContainsFunc(n.workingVoters(), couldLead) // guard: fruitless-leader
+	fruitless := n.fruitlessFor(fruitlessTicks<<max(n.tenure.doublings, n.tenure.hardWon)+slowTicks) && slices.ContainsFunc(n.workingVoters(), couldLead)
 	if followed && !stalled && !blocked && !cutOff && !fruitless {
 		return
 	}

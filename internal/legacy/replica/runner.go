@@ -36,7 +36,7 @@ const AttestationsFile = "attestations"
 // All methods are safe for concurrent use. Apply may call those that do not
 // wait for it, which leaves out Barrier and ChangeMembers.
 type Runner struct {
-	cfg   Config
+	cfg   consensus.Config
 	clock *uptime.Clock
 
 	mu       sync.Mutex // guards the node and the rounds
@@ -63,7 +63,7 @@ type Runner struct {
 
 // view is the node's slowly changing state, published for any goroutine.
 type view struct {
-	status        Status
+	status        consensus.Status
 	bequest       consensus.Bequest
 	madeMs        int64 // by the monotonic clock
 	offsetMs      int64 // record time less the monotonic clock
@@ -71,7 +71,7 @@ type view struct {
 }
 
 // NewRunner reads the log's state. Nothing happens until Run.
-func NewRunner(cfg Config) (*Runner, error) {
+func NewRunner(cfg consensus.Config) (*Runner, error) {
 	if cfg.Clock == nil {
 		cfg.Clock = time.Now
 	}
@@ -138,7 +138,7 @@ func (r *Runner) watchTicks(ctx context.Context) error {
 			last, frozenSeconds = now, 0
 		}
 		if frozenSeconds*ticksASecond > deadDiskTicks {
-			return fmt.Errorf("the log has not run for %v, as when a read of the disk hangs", deadDiskTicks*TickInterval)
+			return fmt.Errorf("the log has not run for %v, as when a read of the disk hangs", deadDiskTicks*consensus.TickInterval)
 		}
 	}
 	return nil
@@ -151,7 +151,7 @@ func (r *Runner) tick(ctx context.Context) error {
 		r.stopped = true
 		close(r.finished)
 	}()
-	ticker := time.NewTicker(TickInterval)
+	ticker := time.NewTicker(consensus.TickInterval)
 	defer ticker.Stop()
 	for {
 		r.with(func(n *Node) {
@@ -270,10 +270,10 @@ func (r *Runner) Arriving(from uint64) {
 // promises nothing: the caller sees its data applied, or proposes it again.
 func (r *Runner) Propose(data []byte) error {
 	if r.isFinished() {
-		return ErrStopped
+		return consensus.ErrStopped
 	}
 	if r.view.Load().status.Leader == 0 {
-		return ErrNoLeader
+		return consensus.ErrNoLeader
 	}
 	proposal, err := newProposal(data)
 	if err != nil {
@@ -281,7 +281,7 @@ func (r *Runner) Propose(data []byte) error {
 	}
 	if size := int64(len(proposal.Data)); r.queuedBytes.Add(size) > maxQueuedBytes {
 		r.queuedBytes.Add(-size)
-		return ErrOverloaded
+		return consensus.ErrOverloaded
 	}
 	r.proposals.Push(proposal)
 	return nil
@@ -342,17 +342,17 @@ func (r *Runner) Bequest() consensus.Bequest { return r.view.Load().bequest }
 func (r *Runner) Clock() *uptime.Clock { return r.clock }
 
 // Entries yields applied entries from one index to another, inclusive.
-func (r *Runner) Entries(from, to uint64) iter.Seq2[Entry, error] {
+func (r *Runner) Entries(from, to uint64) iter.Seq2[consensus.Entry, error] {
 	return Entries(r.cfg.Log, from, to)
 }
 
 // Now is the best estimate of record time, in Unix milliseconds.
-func (r *Runner) Now() int64 { // guard: record-time
+func (r *Runner) Now() int64 {
 	return r.view.Load().offsetMs + r.monoMs()
 }
 
 // Status is cheap. Its lists may be a tick old, and must not be modified.
-func (r *Runner) Status() Status {
+func (r *Runner) Status() consensus.Status {
 	last := r.view.Load()
 	s := last.status
 	if r.monoMs()-last.madeMs > frozenMs {
@@ -375,7 +375,7 @@ func (r *Runner) Vouch(ctx context.Context, snapshot []byte) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	err := ErrStopped
+	err := consensus.ErrStopped
 	r.with(func(n *Node) {
 		n.VouchForSnapshot(snapshot)
 		err = n.Vouch()
@@ -387,11 +387,11 @@ func (r *Runner) Vouch(ctx context.Context, snapshot []byte) error {
 // ChangeMembers returns once exactly the given keepers keep the record. New
 // ones start with an empty data folder, and catch up before they count. It
 // takes steps only while this keeper leads, and may be interrupted and called again.
-func (r *Runner) ChangeMembers(ctx context.Context, wanted Members) error {
-	ticker := time.NewTicker(2 * TickInterval)
+func (r *Runner) ChangeMembers(ctx context.Context, wanted consensus.Members) error {
+	ticker := time.NewTicker(2 * consensus.TickInterval)
 	defer ticker.Stop()
 	for {
-		reached, err := false, ErrStopped
+		reached, err := false, consensus.ErrStopped
 		r.with(func(n *Node) {
 			reached, err = n.ChangeMembers(wanted)
 			r.publish()

@@ -13,7 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/assay/internal/legacy/replica/replicatest"
+	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
@@ -24,7 +25,7 @@ import (
 type journal struct {
 	mu       sync.Mutex
 	items    []string
-	last     Entry
+	last     consensus.Entry
 	prepared int
 	refuse   error // what Prepare returns
 	// readsAhead is set if each entry must come with its index as its Read.
@@ -33,9 +34,11 @@ type journal struct {
 }
 
 // roster is the members that all the journals of a test want.
-type roster struct{ atomic.Pointer[Members] }
+type roster struct {
+	atomic.Pointer[consensus.Members]
+}
 
-func (r *roster) order(wanted Members) Members {
+func (r *roster) order(wanted consensus.Members) consensus.Members {
 	r.Store(&wanted)
 	return wanted
 }
@@ -49,14 +52,14 @@ func (j *journal) Useful() int {
 	return len(j.last.Data)
 }
 
-func (j *journal) Members() Members {
+func (j *journal) Members() consensus.Members {
 	if j.roster == nil || j.roster.Load() == nil {
-		return Members{}
+		return consensus.Members{}
 	}
 	return *j.roster.Load()
 }
 
-func (j *journal) Apply(e Entry) error {
+func (j *journal) Apply(e consensus.Entry) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if e.Stamp < j.last.Stamp || e.Index <= j.last.Index {
@@ -75,7 +78,7 @@ func (j *journal) Apply(e Entry) error {
 func (j *journal) Restore(index uint64, snapshot []byte) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.items, j.last = nil, Entry{Index: index}
+	j.items, j.last = nil, consensus.Entry{Index: index}
 	for item := range bytes.Lines(snapshot) {
 		j.items = append(j.items, string(bytes.TrimSuffix(item, []byte("\n"))))
 	}
@@ -179,11 +182,11 @@ func (f *farm) start(id uint64) {
 	var carriers sync.WaitGroup
 	p := &process{journal: &journal{roster: &f.roster, readsAhead: true}, cancel: cancel, exit: make(chan error, 1)}
 	log := must(wal.Open(f.disks[id], wal.Options{}))
-	p.Runner = must(NewRunner(Config{
+	p.Runner = must(NewRunner(consensus.Config{
 		Data: memdisk.New(),
-		Keys: replicatest.Keys(id),
+		Keys: consensustest.Keys(id),
 		ID:   id, Members: f.members, Log: log, Machine: p.journal,
-		ReadAhead: func(e Entry) any { return e.Index },
+		ReadAhead: func(e consensus.Entry) any { return e.Index },
 		Send: func(to uint64, data []byte, urgent bool) {
 			q := lanes[lane{to, urgent}]
 			if q == nil {
@@ -287,15 +290,15 @@ func TestRunnerRefusesWithoutAQuorum(t *testing.T) {
 		changed := p.LeaderChanged()
 		f.stop(leader%3 + 1)
 		f.stop((leader+1)%3 + 1)
-		if err := p.Barrier(t.Context()); !errors.Is(err, ErrNoQuorum) {
+		if err := p.Barrier(t.Context()); !errors.Is(err, consensus.ErrNoQuorum) {
 			t.Errorf("a read gave %v", err)
 		}
 		<-changed
-		if err := p.Propose([]byte("x")); !errors.Is(err, ErrNoLeader) {
+		if err := p.Propose([]byte("x")); !errors.Is(err, consensus.ErrNoLeader) {
 			t.Errorf("a proposal gave %v", err)
 		}
 		f.stop(leader)
-		if err := p.Propose([]byte("x")); !errors.Is(err, ErrStopped) {
+		if err := p.Propose([]byte("x")); !errors.Is(err, consensus.ErrStopped) {
 			t.Errorf("a proposal after the end gave %v", err)
 		}
 	})
@@ -317,7 +320,7 @@ func TestRunnerRefillsAWipedKeeperAcrossCompaction(t *testing.T) {
 		f.disks[victim] = memory()
 		f.start(victim)
 		p := f.get(victim)
-		if err := p.Barrier(t.Context()); !errors.Is(err, ErrRecovering) {
+		if err := p.Barrier(t.Context()); !errors.Is(err, consensus.ErrRecovering) {
 			t.Errorf("an empty keeper's read gave %v", err)
 		}
 		f.await("a read", func() bool { return p.Barrier(t.Context()) == nil })
@@ -341,7 +344,7 @@ func TestRunnerListsAppliedEntries(t *testing.T) {
 		if !slices.Equal(listed, []string{"a", "b"}) {
 			t.Errorf("listed %q", listed)
 		}
-		if err := p.Propose(make([]byte, MaxProposal+1)); !errors.Is(err, ErrTooLarge) {
+		if err := p.Propose(make([]byte, consensus.MaxProposal+1)); !errors.Is(err, consensus.ErrTooLarge) {
 			t.Errorf("an oversized proposal gave %v", err)
 		}
 		if err := p.Compact(last+10, nil); err == nil {
@@ -394,7 +397,7 @@ func TestRunnerReplacesTheLeaderWithANewKeeper(t *testing.T) {
 		changed := make(chan error, 4)
 		ctx, cancel := context.WithCancel(t.Context())
 		for _, id := range append([]uint64{leader}, f.members...) {
-			go func() { changed <- f.get(id).ChangeMembers(ctx, f.roster.order(Members{Voters: f.members})) }()
+			go func() { changed <- f.get(id).ChangeMembers(ctx, f.roster.order(consensus.Members{Voters: f.members})) }()
 		}
 		for range f.members {
 			if err := <-changed; err != nil {
@@ -445,7 +448,7 @@ func TestRunnerWhoseNodeHangsSaysThatItLags(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := memdisk.New()
 		bootstrap(t, dir, idsUpTo(1))
-		r := must(NewRunner(Config{ID: 1, Data: memdisk.New(), Members: idsUpTo(1), Keys: replicatest.Keys(1), Log: must(wal.Open(dir, wal.Options{}))}))
+		r := must(NewRunner(consensus.Config{ID: 1, Data: memdisk.New(), Members: idsUpTo(1), Keys: consensustest.Keys(1), Log: must(wal.Open(dir, wal.Options{}))}))
 		if r.Status().Lagging {
 			t.Error("it lags from the start")
 		}
@@ -462,7 +465,7 @@ func TestARunnerThatHasNotRunSaysThatItsLogIsUnapplied(t *testing.T) {
 	c.commit(1)
 	c.commit(1)
 	log := must(wal.Open(c.keepers[1].disk.Clone(), wal.Options{}))
-	r := must(NewRunner(Config{Data: memdisk.New(), Keys: replicatest.Keys(1), ID: 1, Members: c.ids, Log: log}))
+	r := must(NewRunner(consensus.Config{Data: memdisk.New(), Keys: consensustest.Keys(1), ID: 1, Members: c.ids, Log: log}))
 	if s := r.Status(); s.Applied >= s.Commit {
 		t.Errorf("its status is %+v", s)
 	}

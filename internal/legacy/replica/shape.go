@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // Raft trusts its peers, and panics on much that only a faulty one would send. These checks
@@ -28,7 +30,7 @@ func (m *Message) checkRaft() error {
 	}
 	// Raft takes a message with no term for its own, and skips its checks.
 	forwarded := r.GetType() == pb.MsgProp || r.GetType() == pb.MsgReadIndex
-	if forwarded != (r.GetTerm() == 0) { // guard: has-term
+	if forwarded != (r.GetTerm() == 0) {
 		return fmt.Errorf("%v cannot have term %d", r.GetType(), r.GetTerm())
 	}
 	switch r.GetType() {
@@ -43,7 +45,7 @@ func (m *Message) checkRaft() error {
 		}
 	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
 		size := len(r.GetContext())
-		if size != 0 && size != heartbeatContextSize { // guard: heartbeat-context
+		if size != 0 && size != heartbeatContextSize {
 			return errors.New("the message has a malformed count of reads")
 		}
 	case pb.MsgApp:
@@ -59,7 +61,7 @@ func (m *Message) checkRaft() error {
 
 func checkProposals(entries []*pb.Entry) error {
 	for _, e := range entries {
-		if p, ok := proposalOf(e); !ok || len(p.Data) > MaxProposal {
+		if p, ok := proposalOf(e); !ok || len(p.Data) > consensus.MaxProposal {
 			return errors.New("the message has a malformed proposal")
 		}
 	}
@@ -90,15 +92,15 @@ func (m *Message) checkAppend() error {
 		return fmt.Errorf("no append follows entry %d of term %d", index, term)
 	}
 	for _, e := range m.raft.GetEntries() {
-		if e.GetIndex() != index+1 || e.GetTerm() < term || e.GetTerm() > m.raft.GetTerm() { // guard: entries-in-order
+		if e.GetIndex() != index+1 || e.GetTerm() < term || e.GetTerm() > m.raft.GetTerm() {
 			return fmt.Errorf("entry %d of term %d cannot follow entry %d of term %d", e.GetIndex(), e.GetTerm(), index, term)
 		}
-		if len(e.GetData()) > prefixSize+MaxProposal {
-			return ErrTooLarge
+		if len(e.GetData()) > prefixSize+consensus.MaxProposal {
+			return consensus.ErrTooLarge
 		}
 		_, named := nameOf(e)
 		err := checkFormat(e)
-		if err != nil && !named { // guard: entry-format
+		if err != nil && !named {
 			return err
 		}
 		index, term = e.GetIndex(), e.GetTerm()
@@ -118,6 +120,6 @@ func checkSnapshot(m *pb.Message) error {
 	if len(conf.GetVotersOutgoing())+len(conf.GetLearnersNext()) > 0 || conf.GetAutoLeave() {
 		return errors.New("the snapshot is in the middle of a change of several keepers")
 	}
-	members := Members{Voters: slices.Sorted(slices.Values(conf.GetVoters())), Joining: conf.GetLearners()}
+	members := consensus.Members{Voters: slices.Sorted(slices.Values(conf.GetVoters())), Joining: conf.GetLearners()}
 	return cmp.Or(checkMembers(members.Voters), checkMembers(members.All()))
 }

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/support/canon"
 )
 
@@ -143,7 +144,7 @@ func appendSignedList(data []byte, list []signed) []byte {
 }
 
 func cutSignedList(data []byte) (list []signed, rest []byte, err error) {
-	if len(data) == 0 || data[0] > MaxMembers || len(data) < 1+int(data[0])*signedSize {
+	if len(data) == 0 || data[0] > consensus.MaxMembers || len(data) < 1+int(data[0])*signedSize {
 		return nil, nil, errors.New("a list of signatures is cut short or too long")
 	}
 	list, rest = make([]signed, data[0]), data[1:]

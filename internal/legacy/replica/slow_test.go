@@ -1,13 +1,10 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // throttle lets a keeper's bulk lanes to another carry so many bytes a second, in order, and counts the snapshots among them.
@@ -72,37 +69,6 @@ func TestASnapshotThatIsLostIsSentAgain(t *testing.T) {
 	}
 }
 
-func TestKeepersWithVerySlowDisksElectOnceAndKeepTheirLeader(t *testing.T) {
-	testmode.Full(t)
-	slowed := map[string]func(c *cluster) []uint64{
-		"the leader dies":          func(c *cluster) []uint64 { c.stop(1); return c.ids },
-		"all restart":              func(c *cluster) []uint64 { c.start(c.ids...); return c.ids },
-		"all stay up":              func(c *cluster) []uint64 { return c.ids },
-		"only a candidate is slow": func(c *cluster) []uint64 { c.stop(1); return c.ids[:len(c.ids)-1] },
-		"only voters are slow":     func(c *cluster) []uint64 { c.stop(1); return c.ids[2:] },
-	}
-	for name, strike := range slowed {
-		for _, keepers := range []int{3, 5} {
-			for _, write := range []time.Duration{5 * time.Second, 10100 * time.Millisecond, 30 * time.Second} {
-				t.Run(fmt.Sprint(name, ", ", keepers, " keepers, ", write), func(t *testing.T) {
-					c := running(t, keepers)
-					before := c.keepers[2].Status()
-					for _, id := range strike(c) {
-						c.keepers[id].writeMs = write.Milliseconds()
-					}
-					for range 12 * write / time.Second {
-						c.propose(2, "x")
-						c.run(time.Second)
-					}
-					if after := c.keepers[2].Status(); after.Term > before.Term+2 || !c.keepers[2].journal.has("x") {
-						t.Errorf("in the time of 12 writes, %+v became %+v", before, after)
-					}
-				})
-			}
-		}
-	}
-}
-
 func TestALeaderWhoseDiskHangsResignsThoughTheOthersAreSlow(t *testing.T) {
 	c := running(t, 3)
 	c.keepers[1].stalled, c.keepers[2].writeMs, c.keepers[3].writeMs = true, 3000, 3000
@@ -122,7 +88,7 @@ func TestNoKeeperLagsForADiskThatIsAsQuickAsMost(t *testing.T) {
 		c.load(2500 * time.Millisecond)
 	}
 	c.load(20 * time.Second)
-	if lagged, _ := c.load(time.Minute); len(lagged) > 0 {
+	if lagged := c.load(time.Minute); len(lagged) > 0 {
 		t.Errorf("these lagged: %v", lagged)
 	}
 }

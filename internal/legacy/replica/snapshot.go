@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // snapshotTicks is how long a leader waits for news of a snapshot it sent.
@@ -38,7 +40,7 @@ type Transfer struct {
 }
 
 // Run calls the machine's Prepare. It may run beside the Node.
-func (t *Transfer) Run(ctx context.Context, machine Machine) error {
+func (t *Transfer) Run(ctx context.Context, machine consensus.Machine) error {
 	snapshot := t.message.GetSnapshot()
 	body, err := decodeSnapshot(snapshot.GetData())
 	if err != nil {
@@ -79,7 +81,7 @@ func (n *Node) takeSnapshot(message Message) {
 		return
 	}
 	switch doubt := n.doubtSnapshot(m, message.payloads[0]); {
-	case doubt != nil: // guard: snapshot-is-cosigned
+	case doubt != nil:
 		n.snapshots.unsigned, n.snapshots.failure = &message, doubt
 	case meta.GetIndex() == bootstrapIndex:
 		n.step(m)

@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
 // stampGaps returns the times between the stamps in keeper 1's log, from an entry on.
-func (c *cluster) stampGaps(from Entry) (gaps []time.Duration) {
+func (c *cluster) stampGaps(from consensus.Entry) (gaps []time.Duration) {
 	k, previous := c.keepers[1], from.Stamp
 	for e, err := range Entries(k.cfg.Log, from.Index+1, k.applied) {
 		gaps = append(gaps, time.Duration(must(e, err).Stamp-previous)*time.Millisecond)
@@ -18,7 +19,7 @@ func (c *cluster) stampGaps(from Entry) (gaps []time.Duration) {
 	return gaps
 }
 
-func (c *cluster) setApply(applyMs func(Entry) int64, ids ...uint64) {
+func (c *cluster) setApply(applyMs func(consensus.Entry) int64, ids ...uint64) {
 	for _, id := range ids {
 		c.keepers[id].applyMs = applyMs
 	}
@@ -53,7 +54,7 @@ func TestBusyKeepersAndAStuckMinorityLeaveNoGap(t *testing.T) {
 	testmode.Full(t)
 	for name, strike := range map[string]func(*cluster){
 		"each entry takes all the time that there is": func(c *cluster) {
-			c.setApply(func(Entry) int64 { return loadStep.Milliseconds() }, c.ids...)
+			c.setApply(func(consensus.Entry) int64 { return loadStep.Milliseconds() }, c.ids...)
 		},
 		"a burst takes 8 s to apply": func(c *cluster) {
 			c.setApply(takes(time.Second), c.ids...)

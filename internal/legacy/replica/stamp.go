@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 const (
@@ -62,10 +64,10 @@ func sizeOf(entries []*pb.Entry) (size int) {
 }
 
 // hold keeps proposals until they can be stamped. Those who made the ones that it drops propose them again.
-func (n *Node) hold(b *backlog, name copyName, proposals ...*pb.Entry) { // guard: hold-proposals
+func (n *Node) hold(b *backlog, name copyName, proposals ...*pb.Entry) {
 	in, size := &n.intake, sizeOf(proposals)
 	if in.heldBytes+size > maxHeldBytes {
-		n.cfg.Logger.Warn("dropped proposals", "count", len(proposals), "reason", ErrOverloaded)
+		n.cfg.Logger.Warn("dropped proposals", "count", len(proposals), "reason", consensus.ErrOverloaded)
 	} else if size > 0 {
 		b.held = append(b.held, held{proposals, name, b})
 		in.heldBytes += size
@@ -157,7 +159,7 @@ func (n *Node) stampHeld() {
 		if !agreed || n.ticks-n.election.ledSince <= liveTicks && n.time.MayLearnCount() {
 			return
 		}
-		stamp, first := n.time.NextStamp(now) // guard: raft-stamp
+		stamp, first := n.time.NextStamp(now)
 		if first {
 			n.sendBeats()
 		}

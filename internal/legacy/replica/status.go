@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"kestrelgrid.example/assay/internal/consensus"
 )
 
 // stalledMs is the wait for a commit past which the record counts as stalled.
@@ -17,12 +19,12 @@ const (
 func (n *Node) Leader() uint64 { return n.leader }
 
 // Status describes the record as this node sees it.
-func (n *Node) Status() Status {
+func (n *Node) Status() consensus.Status {
 	members := n.voters()
 	if len(members) == 0 {
 		members = n.cfg.Members
 	}
-	s := Status{
+	s := consensus.Status{
 		ID: n.cfg.ID, Leader: n.leader, Term: n.hard.GetTerm(), Commit: n.untilEnd(n.hard.GetCommit()), Applied: n.untilEnd(n.applied),
 		Members:    slices.Sorted(slices.Values(members)),
 		Joining:    slices.Sorted(slices.Values(n.learners())),
@@ -39,7 +41,7 @@ func (n *Node) Status() Status {
 	return s
 }
 
-func (n *Node) waiting(s Status) string {
+func (n *Node) waiting(s consensus.Status) string {
 	switch {
 	case n.waitingToEnd() != "":
 		return n.waitingToEnd()

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
@@ -44,7 +45,7 @@ func newSnapshot(index, term uint64, members *pb.ConfState, data []byte) *pb.Sna
 	return &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{Index: &index, Term: &term, ConfState: members}}
 }
 
-func readDiskEnd(log *wal.Log, snapshot *pb.Snapshot) (end DiskEnd, err error) {
+func readDiskEnd(log *wal.Log, snapshot *pb.Snapshot) (end consensus.DiskEnd, err error) {
 	if end.Index, err = log.LastIndex(); err != nil || end.Index == 0 {
 		return end, err
 	}
@@ -56,10 +57,10 @@ func readDiskEnd(log *wal.Log, snapshot *pb.Snapshot) (end DiskEnd, err error) {
 }
 
 // extend moves a disk's end by a write that is durable.
-func (w Write) extend(end *DiskEnd) {
+func (w Write) extend(end *consensus.DiskEnd) {
 	if w.install != nil {
 		meta := w.install.GetMetadata()
-		*end = DiskEnd{Index: meta.GetIndex(), Term: meta.GetTerm(), Stamp: bodyOf(w.install).stamp}
+		*end = consensus.DiskEnd{Index: meta.GetIndex(), Term: meta.GetTerm(), Stamp: bodyOf(w.install).stamp}
 	}
 	for _, e := range w.entries {
 		end.Index, end.Term = e.GetIndex(), e.GetTerm()
@@ -148,7 +149,7 @@ type Batch struct {
 
 // result is where Run leaves what the Machine said.
 type result struct {
-	wanted Members
+	wanted consensus.Members
 	useful int
 	// isLast is set for the entry that ends the log, and isVoid for all that follow it.
 	isLast, isVoid bool
@@ -156,7 +157,7 @@ type result struct {
 
 // Run gives the batch to the machine. Batches must run in order, and may run
 // beside the Node.
-func (b Batch) Run(machine Machine) error {
+func (b Batch) Run(machine consensus.Machine) error {
 	if b.ended() { // guard: nothing-follows-the-end
 		b.result.isVoid = true
 		return nil

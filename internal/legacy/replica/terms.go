@@ -48,7 +48,7 @@ func (n *Node) admit(from *link, m Message) bool {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		return term < ours || n.follow(from, m)
 	case pb.MsgTimeoutNow, pb.MsgReadIndexResp:
-		return term == ours && n.following.leadership == leadership{term, from.id} // guard: only-from-leader
+		return term == ours && n.following.leadership == leadership{term, from.id}
 	case pb.MsgPreVote:
 		return !n.inLease() && n.mayStand(from)
 	case pb.MsgPreVoteResp:
@@ -70,7 +70,7 @@ func (n *Node) inLease() bool { return n.leader != raft.None && n.election.idle 
 func (n *Node) isHandover(m Message) bool {
 	heir := leadership{n.hard.GetTerm() + 1, m.From}
 	return len(m.raft.GetContext()) > 0 && m.raft.GetTerm() == heir.term &&
-		m.signed.keeper == n.leader && n.verify(topicHandover, heir, m.signed) // guard: handover-is-signed
+		m.signed.keeper == n.leader && n.verify(topicHandover, heir, m.signed)
 }
 
 func (n *Node) mayStand(l *link) bool {
@@ -86,10 +86,10 @@ func (n *Node) grantTerm(from *link, m *pb.Message) bool {
 	concernsElection := m.GetType() == pb.MsgVote || n.role != raft.StateFollower && (m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgPreVoteResp)
 	switch {
 	// There has been under one election a millisecond since 1970. That bound is the same for all keepers, and keeps terms from overflowing.
-	case m.GetTerm() > uint64(n.time.CeilingMs()): // guard: term-is-possible
+	case m.GetTerm() > uint64(n.time.CeilingMs()):
 		return false
 	case n.role == raft.StateLeader && m.GetType() == pb.MsgAppResp: // that is how Raft says that it cannot follow
-		if !theirs.unseatings.has(n.ticks, unseatBurst, unseatTicks) { // guard: ration-unseating
+		if !theirs.unseatings.has(n.ticks, unseatBurst, unseatTicks) {
 			return false
 		}
 		theirs.unseatings.spend(n.ticks, unseatTicks)

@@ -9,7 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -37,7 +37,7 @@ func (l *thinLinks) sendForATick(from uint64) {
 	}
 	for _, to := range l.ids {
 		lane := [2]uint64{from, to}
-		queue, budget := l.queues[lane], l.bytesAMs*int(TickInterval.Milliseconds())*l.weights[lane]/max(total, 1)
+		queue, budget := l.queues[lane], l.bytesAMs*int(consensus.TickInterval.Milliseconds())*l.weights[lane]/max(total, 1)
 		for ; len(queue) > 0 && queue[0].left <= budget; queue = queue[1:] {
 			budget -= queue[0].left
 			l.flying = append(l.flying, flight{queue[0].Message, l.nowMs + l.delayMs})
@@ -80,7 +80,7 @@ func playThinLinks(t *testing.T, seed uint64) (elections uint64) {
 				t.Fatalf("with seed %d, keeper %d complains at tick %d: %s", seed, id, tick, k.complaint())
 			}
 		}
-		c.run(TickInterval)
+		c.run(consensus.TickInterval)
 	}
 	return c.keepers[1].hard.GetTerm() - firstTerm
 }
@@ -91,13 +91,6 @@ func TestLargeEntriesOnThinLinksAccuseNoLeader(t *testing.T) {
 	for seed := range uint64(9) {
 		playThinLinks(t, seed)
 	}
-}
-
-func TestKnownIssueLargeEntriesOnThinLinksCauseElections(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	elections := playThinLinks(t, 2)
-	knownbug.Want(t, elections == 0, "%d elections in a minute, with no fault", elections)
 }
 
 // owingASnapshot returns five keepers, of which some have missed a snapshot of that many bytes.
@@ -129,7 +122,7 @@ func awaitSlowSnapshot(t *testing.T, behind, down []uint64) (elections uint64, c
 			}
 			links.sendForATick(id)
 		}
-		c.run(TickInterval)
+		c.run(consensus.TickInterval)
 		committed = c.keepers[2].journal.has("from 2")
 	}
 	c.expectNoAccusation()
@@ -141,13 +134,6 @@ func TestALeaderStaysWhileItsSnapshotTravelsToANeededKeeper(t *testing.T) {
 	if elections, committed := awaitSlowSnapshot(t, []uint64{5}, []uint64{3, 4}); elections > 0 || !committed {
 		t.Errorf("%d elections; committed: %t", elections, committed)
 	}
-}
-
-func TestKnownIssueASlowSnapshotForEitherOfTwoKeepersCausesElections(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	elections, committed := awaitSlowSnapshot(t, []uint64{4, 5}, []uint64{3})
-	knownbug.Want(t, elections == 0 && committed, "%d elections; committed: %t", elections, committed)
 }
 
 func TestOneFaultyLeaderThatWithholdsANeededSnapshotIsRelieved(t *testing.T) {

@@ -1,5 +1,5 @@
-// Package replicatest helps to run the replicated log in tests and simulations.
-package replicatest
+// Package consensustest helps to run a replicated log in tests and simulations.
+package consensustest
 
 import (
 	"bytes"
