@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/testmode"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -24,7 +24,7 @@ func TestShortDeadlinesKeepNoClientWithServersThatHang(t *testing.T) {
 	testmode.Full(t)
 	for _, relays := range []bool{false, true} {
 		for hung, leftAfter := range map[int]time.Duration{1: 2500 * time.Millisecond, 2: 5500 * time.Millisecond} {
-			for _, deadline := range []time.Duration{100 * time.Millisecond, probeAfter, 2 * time.Second, 5 * time.Second} {
+			for _, deadline := range []time.Duration{100 * time.Millisecond, time.Second, 2 * time.Second, 5 * time.Second} {
 				for _, busy := range []bool{false, true} {
 					t.Run(fmt.Sprintf("relays %v, %d hung, deadline %v, busy %v", relays, hung, deadline, busy), func(t *testing.T) {
 						virtual(t, func(t *testing.T) { leaveHungServers(t, relays, hung, leftAfter, deadline, busy) })
@@ -64,13 +64,13 @@ func TestRareShortCallsLeaveARelayWhoseDialRunsOut(t *testing.T) {
 		network, mocks := startRelays(t, 4)
 		c, preferred := newClient(t, network, mocks, Options{})
 		for _, m := range preferred[:3] {
-			m.handshake = 2 * hedge.Limit
+			m.handshake = 2 * schedule.Limit
 		}
 		for range 2 {
-			_ = claimWithin(t, c, probeAfter)
-			time.Sleep(2 * hedge.Limit)
+			_ = claimWithin(t, c, time.Second)
+			time.Sleep(2 * schedule.Limit)
 		}
-		must[any](t)(nil, claimWithin(t, c, probeAfter))
+		must[any](t)(nil, claimWithin(t, c, time.Second))
 	})
 }
 
@@ -146,7 +146,7 @@ func TestShortCallsLeaveAServerThatGivesOnlyItsStatus(t *testing.T) {
 				c, preferred := newClient(t, network, mocks, Options{})
 				preferred[0].onClaim = dropCall
 				for start := time.Now(); claimWithin(t, c, deadline) != nil; {
-					if time.Since(start) > hedge.Limit+deadline {
+					if time.Since(start) > schedule.Limit+deadline {
 						t.Fatal("the client has stayed")
 					}
 				}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -8,26 +9,18 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/retry"
-	"kestrelgrid.example/assay/internal/support/wake"
-	"kestrelgrid.example/assay/internal/wire/hedge"
-	"kestrelgrid.example/assay/internal/wire/speakers"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-const (
-	// silenceLimit is how long a probe waits when there is no other endpoint to compare with.
-	silenceLimit = 5 * time.Second
-	// probeAfter is how long an attempt that cannot be hedged may be quiet before a probe is sent in its place.
-	probeAfter = time.Second
-)
+// silenceLimit is how long the client waits for what it asks on its own account, such as a roster.
+const silenceLimit = 5 * time.Second
 
 var (
-	errSilent    = errors.New("it does not answer")
-	errNotReady  = errors.New("it has no quorum, or has fallen behind")
-	errLeft      = errors.New("the client has left it")
-	errLate      = errors.New("it is slow to answer")
-	errOvertaken = errors.New("another has answered first")
+	errNotReady    = errors.New("it has no quorum, or has fallen behind")
+	errLate        = errors.New("it does not answer in time")
+	errStreamEnded = errors.New("it ended the stream")
+	errOvertaken   = errors.New("another has answered first")
 )
 
 // attempt is one request to one endpoint.
@@ -41,13 +34,21 @@ type attempt struct {
 	start    time.Time
 	// wait is how long the endpoint may hold the request.
 	wait time.Duration
-	// hedged is set if another endpoint was asked first.
-	hedged bool
-	// answered is set if it holds its answer back, in the hope of a better one from the first.
-	answered atomic.Bool
 	// overHTTP is set once the request is on a connection of HTTP, or waits for one.
-	overHTTP    atomic.Bool
-	stopLeaving func() bool
+	overHTTP atomic.Bool
+
+	// run is the call that it belongs to, or nil for a stream of bulletins. That one's lock guards the flags.
+	run *run
+	// isCopy is set if another endpoint was asked first, and running while a goroutine has it.
+	isCopy, running bool
+
+	// These are its outcome. signer is the keeper that has signed an answer that came through a relay.
+	response proto.Message
+	err      error
+	signer   uint64
+	// progressed is set whenever a stream has come further, and unreadyAt if its server says that it is not ready.
+	progressed atomic.Bool
+	unreadyAt  atomic.Pointer[time.Time]
 }
 
 // boundAttempt is the key of a context's attempt.
@@ -62,27 +63,73 @@ func (c *Client) begin(ctx context.Context, e *endpoint, request proto.Message, 
 	a := &attempt{client: c, endpoint: e, request: request, start: time.Now(), wait: wait}
 	a.ctx, a.cancel = context.WithCancelCause(context.WithValue(e.bind(ctx), boundAttempt{}, a))
 	c.cluster.catchUp(e)
-	if wait > 0 && c.only == 0 {
-		// A poll moves with its client, which would otherwise hold two connections until the poll ended.
-		a.stopLeaving = c.route.afterLeaving(e, func() { a.cancel(errLeft) })
-	}
 	return a
 }
 
 func (a *attempt) end() {
-	if a.stopLeaving != nil {
-		a.stopLeaving()
-	}
 	a.cancel(nil)
 	a.endpoint.countCalls(-1)
 	a.endpoint.release()
 }
 
-// report tells Options.Observe of a response or an error, and notes whose a refusal is.
-func (a *attempt) report(response proto.Message, err error) {
-	if err == nil || isKeepersRefusal(err) {
-		speakers.Note(a.ctx, a.endpoint.keeper())
+func (a *attempt) facts() schedule.Server[*endpoint] {
+	now := a.lane().facts()
+	now.FaultAt = *cmp.Or(a.unreadyAt.Load(), &now.FaultAt)
+	return now
+}
+
+// connected has the call look again, since its request now leaves.
+func (a *attempt) connected() {
+	if a.run != nil {
+		go a.run.look()
 	}
+}
+
+// ping asks for a sign of life, and does not wait. In frames that costs the server next to nothing.
+func (a *attempt) ping() {
+	if framed := a.endpoint.frames(); framed != nil && !a.overHTTP.Load() {
+		framed.Ping()
+		return
+	}
+	go func() {
+		// No deadline tells when a stream is held up, so its server's own word must.
+		if errors.Is(a.lane().probe(a.ctx), errNotReady) && a.run.call.Endless {
+			a.unreadyAt.Store(new(time.Now()))
+			a.run.look()
+		}
+	}()
+}
+
+// greet returns after a round trip to the server: a handshake, or else a call for its status. Only a ready one may take over a stream.
+func (a *attempt) greet() error {
+	if !a.endpoint.connected() && !a.run.call.Endless {
+		_, err := a.endpoint.open(a.ctx)
+		return err
+	}
+	if err := a.lane().probe(a.ctx); a.run.call.Endless || !errors.Is(err, errNotReady) {
+		return err
+	}
+	return nil
+}
+
+// outcome says what the attempt's error means for its call.
+func (a *attempt) outcome() schedule.Kind {
+	now := a.lane().facts()
+	switch {
+	case !Retryable(a.err):
+		return schedule.Answered
+	case errors.Is(a.err, errKeeperGone) && !a.endpoint.carrier:
+		return schedule.Denied
+	case pb.ReasonOf(a.err) == pb.Reason_REASON_OVERLOADED:
+		return schedule.Overloaded
+	case !now.Connected || a.endpoint.replacedSince(a.start):
+		return schedule.Lost
+	}
+	return schedule.Refused
+}
+
+// report tells Options.Observe of a response or an error.
+func (a *attempt) report(response proto.Message, err error) {
 	if err != nil {
 		response = nil
 	}
@@ -90,99 +137,3 @@ func (a *attempt) report(response proto.Message, err error) {
 		observe(Attempt{Keeper: a.endpoint.keeper(), Request: dated(a.ctx, a.request), Response: response, Err: err, Start: a.start, End: time.Now()})
 	}
 }
-
-// whileQuiet runs check, ever more rarely, while an answer is owed and nothing arrives. An error gives the attempt up.
-func (a *attempt) whileQuiet(check func() error) *time.Timer {
-	return time.AfterFunc(a.wait+probeAfter, func() {
-		e := a.endpoint
-		e.use()
-		defer e.release()
-		for gaps := retry.Doubling(probeAfter, longestPause); a.ctx.Err() == nil; sleep(a.ctx, gaps.NextBackOff()) {
-			e.cluster.catchUp(e) // a stream may be its client's only call
-			if a.lane().heardSince(time.Now().Add(-probeAfter)) {
-				continue
-			}
-			if err := check(); err != nil {
-				a.cancel(err)
-			}
-		}
-	})
-}
-
-// requireLife fails if a ping brings no byte. A call to one keeper may be for one that is not ready.
-func (a *attempt) requireLife() error {
-	start := time.Now()
-	a.lane().ping(a.ctx)
-	sleep(a.ctx, silenceLimit)
-	if a.ctx.Err() == nil && a.lane().heardAt().Before(start) {
-		return errSilent
-	}
-	return nil
-}
-
-// requireService fails if another endpoint says that it is ready before a stream's own does. Bytes of the stream count for as much.
-func (a *attempt) requireService() error {
-	if a.client.asksOnly(a.endpoint) {
-		return a.requireLife()
-	}
-	start := time.Now()
-	winner, unready := a.client.raceProbes(a.ctx, a.lane())
-	switch {
-	case winner == nil || winner == a.endpoint:
-		return nil
-	case unready:
-		return errNotReady
-	case a.lane().heardSince(start):
-		return nil
-	}
-	return errSilent
-}
-
-// raceProbes hedges a probe in place of a call that cannot be sent twice. It returns the first endpoint to say that it is ready,
-// or nil, and whether the lane's own has said that it is not.
-func (c *Client) raceProbes(ctx context.Context, own lane) (winner *endpoint, unready bool) {
-	var ready atomic.Pointer[endpoint]
-	request := new(pb.GetStatusRequest)
-	_, _ = callHedged(ctx, c.unobserved(), new(deadline), own.endpoint, request, 0, func(ctx context.Context, e *endpoint) (proto.Message, error) {
-		err := lane{e, e == own.endpoint && own.overHTTP}.probe(ctx)
-		// A keeper holds its calls through a short election, and a relay needs only one keeper for an export.
-		for e == own.endpoint && errors.Is(err, errNotReady) {
-			unready = true
-			sleep(ctx, probeAfter)
-			err = own.probe(ctx)
-		}
-		if err == nil {
-			ready.CompareAndSwap(nil, e)
-		}
-		return request, err
-	})
-	return ready.Load(), unready
-}
-
-// noteAbandoned follows a call whose deadline has passed, perhaps too soon for a hedge. Its request must not be sent
-// again, so probes are raced for the next call. That call also counts the time that this one has waited. Client.Close ends the race.
-func (c *Client) noteAbandoned(own lane, waited time.Duration) {
-	closed := c.cluster.onClose.Wait()
-	if c.cluster.closed.Load() || !c.route.noteOwed(own.endpoint, waited) {
-		return
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	go func() {
-		defer cancel()
-		wake.Sleep(ctx, 2*hedge.Limit, closed)
-	}()
-	go func() {
-		defer cancel()
-		defer c.route.probing.Store(false)
-		c.raceProbes(ctx, own)
-	}()
-}
-
-// unobserved returns a client for calls that the caller has not made.
-func (c *Client) unobserved() *Client {
-	quiet := *c
-	quiet.options.Observe = nil
-	return &quiet
-}
-
-func sleep(ctx context.Context, d time.Duration) { wake.Sleep(ctx, d, nil) }

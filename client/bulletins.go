@@ -16,7 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -113,7 +113,7 @@ func (s *subscription) run(ctx context.Context) {
 	// A small network's servers have room for a third.
 	if s.forHost {
 		s.awaitLife(ctx)
-		if hedge.Paths(s.client.signed.hosts(), len(s.client.cluster.members.Load().endpoints)) > bulletinStreams {
+		if schedule.Paths(s.client.signed.hosts(), len(s.client.cluster.members.Load().endpoints)) > bulletinStreams {
 			s.keepStream(ctx)
 		}
 	}
@@ -186,9 +186,7 @@ func (s *subscription) keepStream(ctx context.Context) {
 
 // take returns the best server that has no stream, or nil. Those that have not failed come first, and of them those in another site.
 func (s *subscription) take() *endpoint {
-	route := s.client.route
-	home := route.current()
-	choices := slices.Concat([]*endpoint{home}, route.others(home))
+	choices := s.client.choices(true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.failed = slices.DeleteFunc(s.failed, func(e *endpoint) bool { return !slices.Contains(choices, e) })
@@ -197,7 +195,7 @@ func (s *subscription) take() *endpoint {
 		return nil
 	}
 	if len(s.inUse) > 0 {
-		slices.SortStableFunc(choices, s.client.cluster.members.Load().placed.distantFrom(s.inUse[0], choices))
+		slices.SortStableFunc(choices, firstIf(func(e *endpoint) bool { return !s.client.cluster.members.Load().placed.isNear(s.inUse[0], e) }))
 	}
 	best := slices.MinFunc(choices, func(a, b *endpoint) int { return slices.Index(s.failed, a) - slices.Index(s.failed, b) })
 	s.inUse = append(s.inUse, best)

@@ -128,7 +128,7 @@ func (c *cluster) client(options Options) *Client {
 	if options.Patience <= 0 {
 		options.Patience = DefaultPatience
 	}
-	return &Client{cluster: c, options: options, route: &route{cluster: c, spread: options.Spread}, signed: new(signedState)}
+	return &Client{cluster: c, options: options, route: newRoute(c, options.Spread, nil), signed: new(signedState)}
 }
 
 // At returns a client that shares c's connections and makes each call once,

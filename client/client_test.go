@@ -60,7 +60,7 @@ func TestClientsSpreadEvenlyOverTheKeepersThatAreUp(t *testing.T) {
 		load := map[uint64]int{}
 		for i := range 4000 {
 			route := c.Share(Options{Spread: fmt.Append(nil, i)}).route
-			route.leave(lost)
+			route.fault(lost)
 			load[route.current().id]++
 		}
 		for id := uint64(2); id <= 5; id++ {

@@ -23,9 +23,8 @@ type cluster struct {
 	dial      dialFunc
 	noProxy   bool
 	// direct is set if the keepers are called even where there are relays.
-	direct  bool
-	seeker  seeker
-	redials redials
+	direct bool
+	seeker seeker
 	// watchedAt is when a Watch was last begun.
 	watchedAt atomic.Pointer[time.Time]
 
@@ -67,7 +66,6 @@ func newCluster(network *pb.Network, options Options) *cluster {
 	if c.dial == nil {
 		c.dial = new(net.Dialer).DialContext
 	}
-	c.redials.turn = make(chan struct{}, 1)
 	c.watchedAt.Store(new(time.Now()))
 	c.listed = c.membersOf(protocol.ListedRoster(network), network.GetRelays(), new(members))
 	c.members.Store(c.listed)
@@ -164,7 +162,7 @@ func (c *cluster) membersOf(roster *pb.Roster, relays *pb.RelayList, old *member
 }
 
 func (c *cluster) newEndpoint(t target) *endpoint {
-	return &endpoint{link: link{target: t, cluster: c, born: time.Now()}}
+	return &endpoint{link: link{target: t, cluster: c, heard: &arrivals{born: time.Now()}}}
 }
 
 // relaysASlowdown is how many relays a network may have before its clients look for lost ones more slowly.

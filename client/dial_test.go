@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/testmode"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -68,7 +68,7 @@ func (c *stallingConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.readsLeft--
 	if c.readsLeft == 0 {
-		time.Sleep(hedge.Limit + time.Second)
+		time.Sleep(schedule.Limit + time.Second)
 	}
 	return n, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	"kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
@@ -70,12 +71,18 @@ type endpoint struct {
 	link
 	// kept makes the endpoint a user of its own link once Client.At has asked for it. The link then closes only when idle for long.
 	kept sync.Once
-	// beatenAt is when another endpoint last answered while this one did not.
-	beatenAt atomic.Pointer[time.Time]
+	// leftAt is when a call or a client last left it, and faultAt when it last lied or its stream fell behind.
+	leftAt, faultAt atomic.Pointer[time.Time]
 	// strangerAskedAt is when another server at its address was last asked for the list of relays.
 	strangerAskedAt atomic.Pointer[time.Time]
-	standby         standbyPace
 }
+
+func (e *endpoint) avoid() { e.leftAt.Store(new(time.Now())) }
+
+// avoided reports whether the endpoint was lately left. Going back to it may cost a copy.
+func (e *endpoint) avoided() bool { return isRecent(e.leftAt.Load()) || isRecent(e.faultAt.Load()) }
+
+func isRecent(at *time.Time) bool { return at != nil && time.Since(*at) < schedule.LostEvery }
 
 // anyEndpoint stands in every URL. A call goes to the endpoint that is bound to its context.
 const anyEndpoint = "https://endpoint.invalid"

@@ -46,15 +46,15 @@ func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) 
 	return func(yield func(*pb.ExportResponse, error) bool) {
 		yielded, relayed := uint64(0), newRelayedExport(c, request, yield)
 		var pieces exportPieces
-		resume := func(e *endpoint) (bool, error) {
+		resume := func(ctx context.Context, e *endpoint) error {
 			switch {
 			case e.relay && yielded == 0 && request.GetSkip() == 0:
 				return relayed.resume(ctx, e)
 			case e.relay || relayed.yielded > 0:
-				return false, ErrExportAgain // the first relay has come, or the last has gone
+				return ErrExportAgain // the first relay has come, or the last has gone
 			}
 			rest := restOf(request, yielded, nil)
-			return pieces.receive(ctx, c, e, rest, func(message *pb.ExportResponse) error {
+			return pieces.receive(ctx, rest, func(message *pb.ExportResponse) error {
 				if startsOver(rest, message) {
 					yield(nil, ErrExportAgain)
 					return errStop
@@ -66,28 +66,12 @@ func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) 
 				return nil
 			})
 		}
-		err := c.failoverToAll(ctx, resume)
+		err := c.stream(ctx, request, resume)
 		if (isKeepersRefusal(err) || relayed.refused) && c.only == 0 {
-			err = c.searchKeepers(resume)
+			err = c.searchKeepers(ctx, request, resume)
 		}
 		if err != nil && !errors.Is(err, errStop) {
 			yield(nil, err)
-		}
-	}
-}
-
-// failoverToAll is failover that goes on while the next keeper has had no turn.
-// A stream is not hedged, so a few keepers that hang can use up all its patience.
-func (c *Client) failoverToAll(ctx context.Context, try func(*endpoint) (bool, error)) error {
-	tried := map[uint64]bool{}
-	for {
-		before := len(tried)
-		err := c.failover(ctx, new(deadline), func(e *endpoint) (bool, error) {
-			tried[e.keeper()] = true
-			return try(e)
-		})
-		if pb.ReasonOf(err) != pb.Reason_REASON_UNAVAILABLE || c.namesKeeper() || len(tried) == before || tried[c.route.current().keeper()] {
-			return err
 		}
 	}
 }
@@ -109,10 +93,10 @@ func startsOver(request *pb.ExportRequest, message *pb.ExportResponse) bool {
 }
 
 // searchKeepers tries each keeper once for something that only some still hold. No relay's refusal ends the search, as none is signed.
-func (c *Client) searchKeepers(try func(*endpoint) (bool, error)) error {
+func (c *Client) searchKeepers(ctx context.Context, request *pb.ExportRequest, try func(context.Context, *endpoint) error) error {
 	var missing, unasked error
 	for _, e := range c.cluster.members.Load().endpoints {
-		_, err := try(e)
+		err := c.pinnedTo(e).stream(ctx, request, try)
 		switch {
 		case Retryable(err):
 			unasked = err

@@ -12,6 +12,9 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+// errStop ends a stream whose reader wants no more.
+var errStop = errors.New("the reader has stopped")
+
 var errOtherPieces = errors.New("its piece of the export does not fit those before it")
 
 // exportPieces lets an export go on inside a message, which may be longer than any connection lasts.
@@ -23,17 +26,22 @@ type exportPieces struct {
 	farthest int
 }
 
-// receive hands take each whole message of one server's export, and reports whether the export has come further.
-func (p *exportPieces) receive(ctx context.Context, c *Client, e *endpoint, request *pb.ExportRequest, take func(*pb.ExportResponse) error) (bool, error) {
+// receive hands take each whole message of one server's export, and notes in its attempt when the export has come further.
+func (p *exportPieces) receive(ctx context.Context, request *pb.ExportRequest, take func(*pb.ExportResponse) error) error {
 	request = proto.CloneOf(request)
 	request.InPieces, request.SkipBytes = p.wanted, uint32(len(p.begun))
 	progress := false
-	err := receive(ctx, c, e, request, recordStreams.Export, func(message *pb.ExportResponse) error {
+	noteProgress := func() {
+		progress = true
+		attemptOf(ctx).progressed.Store(true)
+	}
+	err := receiveExport(ctx, request, func(message *pb.ExportResponse) error {
 		if piece := message.GetPiece(); piece != nil {
 			var err error
 			message, err = p.add(piece)
 			if len(p.begun) > p.farthest {
-				p.farthest, progress = len(p.begun), true
+				p.farthest = len(p.begun)
+				noteProgress()
 			}
 			if message == nil {
 				return err
@@ -41,11 +49,13 @@ func (p *exportPieces) receive(ctx context.Context, c *Client, e *endpoint, requ
 		}
 		p.begun, p.farthest = nil, 0
 		err := take(message)
-		progress = progress || err == nil
+		if err == nil {
+			noteProgress()
+		}
 		return err
 	})
 	p.wanted = p.wanted || !progress
-	return progress, err
+	return err
 }
 
 // add returns the message that a piece completes, or nil. After an error that message must begin again.
@@ -65,4 +75,30 @@ func (p *exportPieces) add(piece *pb.ExportPiece) (*pb.ExportResponse, error) {
 		return nil, errOtherPieces
 	}
 	return message, nil
+}
+
+// receiveExport hands take each message of the stream of its context's attempt.
+func receiveExport(ctx context.Context, request *pb.ExportRequest, take func(*pb.ExportResponse) error) error {
+	a := attemptOf(ctx)
+	a.request = request
+	streaming, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := recordStreams.Export(streaming, request)
+	if err == nil {
+		defer stream.Close()
+		defer cancel() // first, or Close would wait for the keeper to finish
+		for err == nil && stream.Receive() {
+			a.report(stream.Msg(), nil)
+			err = take(stream.Msg())
+		}
+		if errors.Is(err, errStop) {
+			return err
+		}
+		err = errors.Join(err, stream.Err())
+	}
+	err = a.refusalFor(a.run.ctx, err)
+	if err != nil {
+		a.report(nil, err)
+	}
+	return err
 }

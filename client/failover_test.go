@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/testmode"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -224,7 +224,7 @@ func TestKeeperThatAnswersProbesAndNeverTheCallIsLeft(t *testing.T) {
 		c, preferred := newClient(t, network, mocks, Options{})
 		preferred[0].onClaim = answerAfter(10 * time.Minute)
 		start := time.Now()
-		if err := claim(t, c); err != nil || time.Since(start) > hedge.Limit {
+		if err := claim(t, c); err != nil || time.Since(start) > schedule.Limit {
 			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
 		}
 	})

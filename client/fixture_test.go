@@ -71,6 +71,8 @@ type mock struct {
 	relays    *pb.RelayList
 	// onWatch gives a relay's answer to Watch.
 	onWatch func(context.Context) *pb.WatchResponse
+	// onQuestion, if set, sees each question to a relay first.
+	onQuestion func(context.Context, *pb.Question)
 	// denies, if set, reports whether a relay says that the keeper named in a question is gone.
 	denies         func() bool
 	claims, probes atomic.Int32
@@ -294,6 +296,9 @@ func (m *mock) OfferRelays(context.Context, *pb.OfferRelaysRequest) (*pb.OfferRe
 func (m *mock) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskResponse, error) {
 	if r.GetQuestion() == nil {
 		return &pb.AskResponse{Relays: m.relays}, nil
+	}
+	if m.onQuestion != nil {
+		m.onQuestion(ctx, r.GetQuestion())
 	}
 	if r.GetQuestion().GetKeeper() != 0 && m.denies != nil && m.denies() {
 		return &pb.AskResponse{KeeperGone: true}, nil

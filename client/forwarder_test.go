@@ -10,7 +10,7 @@ import (
 	"time"
 
 	tcp "kestrelgrid.example/assay/internal/support/dial"
-	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 )
 
 const promptReturn = tcp.RedialEvery + time.Second
@@ -74,7 +74,7 @@ func TestAClientFindsTheOneServerThatIsBackBehindItsForwarder(t *testing.T) {
 		t.Run(fmt.Sprint(back), func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
 				network, mocks := startMocks(t, servers)
-				endsAt := time.Now().Add(backlogSilence + time.Second)
+				endsAt := time.Now().Add(schedule.Limit/2 + time.Second)
 				c, _ := newClient(t, network, mocks, Options{Patience: time.Minute, Dial: func(ctx context.Context, kind, address string) (net.Conn, error) {
 					if time.Now().Before(endsAt) || address != network.GetKeepers()[back].GetAddress() {
 						return swallowDial(ctx)
@@ -89,9 +89,10 @@ func TestAClientFindsTheOneServerThatIsBackBehindItsForwarder(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDialsThatAForwarderAcceptedOutlastAShortOutage(t *testing.T) {
+func TestDialsThatAForwarderAcceptedDoNotOutlastAShortOutage(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		took := returnAfterOutage(t, 1, 5*time.Second, swallowDial)
-		knownbug.Want(t, took <= promptReturn, "it was served %v after the outage", took)
+		if took := returnAfterOutage(t, 1, 5*time.Second, swallowDial); took > promptReturn {
+			t.Errorf("it was served %v after the outage", took)
+		}
 	})
 }

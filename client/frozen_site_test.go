@@ -100,8 +100,8 @@ func TestTheLongestWaitOfAPostAmongServersThatFailInAnyWay(t *testing.T) {
 }
 
 func wantLongestWait(t *testing.T, c *Client, left time.Duration, servers, hosts int) {
-	for !c.route.hedges.ReadyAt().After(time.Now()) {
-		c.route.hedges.Take(time.Now())
+	for !c.route.memory.Budget.ReadyAt().After(time.Now()) {
+		c.route.memory.Budget.Take(time.Now())
 	}
 	sealIn(c, left, hosts)
 	if left < 0 {

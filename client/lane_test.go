@@ -52,7 +52,7 @@ func TestACallLeavesAStuckConnectionBesideOneThatWorks(t *testing.T) {
 					go func() {
 						for test.busy != nil && t.Context().Err() == nil {
 							_ = test.busy(t.Context(), c)
-							sleep(t.Context(), probeAfter/4)
+							sleep(t.Context(), time.Second/4)
 						}
 					}()
 					start := time.Now()

@@ -15,12 +15,12 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	tcp "kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/wire/frames"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 )
 
 const (
 	// A connection that has been silent for pingAfter is pinged, and closed after as long again.
-	pingAfter = hedge.Limit / 2
+	pingAfter = schedule.Limit / 2
 	idleLimit = time.Minute
 	// maxFrame is HTTP/2's smallest. A connection keeps a buffer as large as its largest frame.
 	maxFrame = 16 << 10
@@ -40,17 +40,10 @@ type dialFunc = tcp.Func
 type link struct {
 	target
 	cluster *cluster
-	// heardFrames and heardHTTP are when the last byte arrived on each lane, and heardSegment when a whole segment did on either. They count from born.
-	born                                 time.Time
-	heardFrames, heardHTTP, heardSegment atomic.Int64
-	// handshakeTook is how long the last handshake took, from when TCP had connected.
-	handshakeTook atomic.Int64
-	// socket is from the last dial for frames, or nil.
-	socket atomic.Pointer[net.Conn]
 	// hasStranger is set if the last dial found a server with another key at a relay's address.
 	hasStranger atomic.Bool
-	// heir is the link that has taken over its connection, if any.
-	heir atomic.Pointer[link]
+	// redialledAt is when a new connection was last raced against a silent one.
+	redialledAt atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// calls are those of its users that are attempts.
@@ -59,32 +52,39 @@ type link struct {
 	connections  []*http.ClientConn
 	// dialling is the one dial under way, or nil. It goes on if its call leaves.
 	dialling *pendingDial
+	heard    *arrivals
+	// The last handshake ended at connectedAt, handshakeTook after TCP had connected. A silent connection was last replaced at replacedAt.
+	connectedAt, replacedAt time.Time
+	handshakeTook           time.Duration
+}
+
+// arrivals has when the last byte arrived on each lane, and when a whole segment did on either. They count from born.
+type arrivals struct {
+	born                  time.Time
+	frames, http, segment atomic.Int64
+}
+
+func (a *arrivals) on(overHTTP bool) *atomic.Int64 {
+	if overHTTP {
+		return &a.http
+	}
+	return &a.frames
+}
+
+func (a *arrivals) timeOf(arrival *atomic.Int64) time.Time {
+	return a.born.Add(time.Duration(arrival.Load()))
 }
 
 type pendingDial struct {
-	// ctx ends with the dial.
-	ctx       context.Context
 	cancel    context.CancelFunc
 	protocols []string
-	beganAt   time.Time
-	// beside is the silent dial whose place this one takes if it finishes first, or nil.
-	beside *pendingDial
-	done   chan struct{}
-	// These are set once TCP has connected, so that only the handshake is left.
-	socket     atomic.Pointer[net.Conn]
+	heard     *arrivals
+	// acceptedAt is set once TCP has connected, so that only the handshake is left.
 	acceptedAt atomic.Pointer[time.Time]
-	// These are set before done is closed.
-	err       error
-	overtaken bool
+	// err is set before done is closed.
+	done chan struct{}
+	err  error
 }
-
-// newDial returns a dial whose limit covers the name server, any proxy and the handshake.
-func newDial(ctx context.Context, limit time.Duration, protocols []string) *pendingDial {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	return &pendingDial{ctx: ctx, cancel: cancel, protocols: protocols, beganAt: time.Now(), done: make(chan struct{})}
-}
-
-func (d *pendingDial) overHTTP() bool { return !slices.Contains(d.protocols, frames.Protocol) }
 
 // use keeps the link's connections open until the matching release.
 func (l *link) use() {
@@ -139,9 +139,7 @@ func (l *link) takeOver(other *link) {
 	}
 	other.mu.Lock()
 	defer other.mu.Unlock()
-	other.heir.Store(l)
-	l.socket.Store(other.socket.Load())
-	l.handshakeTook.Store(other.handshakeTook.Load())
+	l.heard, l.connectedAt, l.handshakeTook, l.replacedAt = other.heard, other.connectedAt, other.handshakeTook, time.Now()
 	l.framed, l.connections, other.framed, other.connections = other.framed, other.connections, nil, nil
 }
 
@@ -177,30 +175,10 @@ func (l *link) frames() *frames.Client {
 	return l.framed
 }
 
-// inDial reports whether a dial is under way.
-func (l *link) inDial() bool {
+func (l *link) replacedSince(at time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.dialling != nil
-}
-
-// inHandshake reports whether the endpoint's machine has accepted a dial that is not finished.
-func (l *link) inHandshake() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.dialling != nil && l.dialling.acceptedAt.Load() != nil
-}
-
-// quietFor returns how long nothing has arrived.
-func (l *link) quietFor() time.Duration {
-	return time.Since(l.born) - time.Duration(max(l.heardFrames.Load(), l.heardHTTP.Load()))
-}
-
-func (l *link) heardAt(overHTTP bool) *atomic.Int64 {
-	if overHTTP {
-		return &l.heardHTTP
-	}
-	return &l.heardFrames
+	return l.replacedAt.After(at)
 }
 
 // Do sends a request to the link's address, whatever its URL says.
@@ -237,43 +215,46 @@ func (l *link) await(ctx context.Context, protocols []string, take func() bool) 
 		l.mu.Lock()
 		taken := take()
 		if !taken && l.dialling == nil {
-			l.dialling = newDial(context.Background(), hedge.Limit, protocols)
-			go l.connect(l.dialling)
+			// The limit covers the name server, any proxy and the handshake.
+			limited, cancel := context.WithTimeout(context.Background(), schedule.Limit)
+			l.dialling = &pendingDial{cancel: cancel, protocols: protocols, heard: l.heard, done: make(chan struct{})}
+			go l.connect(limited, l.dialling)
 		}
 		dial := l.dialling
 		l.mu.Unlock()
 		if taken {
 			return nil
 		}
-		if err := l.awaitDial(ctx, dial); err != nil {
-			return err
+		start := time.Now()
+		select {
+		case <-dial.done:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		if dial.err != nil && !dial.overtaken || !l.connected() {
+		if dial.err != nil && !l.replacedSince(start) || !l.connected() {
 			return cmp.Or(dial.err, net.ErrClosed)
+		}
+		if waiter, bound := ctx.Value(boundAttempt{}).(interface{ connected() }); bound {
+			waiter.connected()
 		}
 	}
 	return ctx.Err()
 }
 
-func (l *link) connect(dial *pendingDial) {
+func (l *link) connect(ctx context.Context, dial *pendingDial) {
 	defer close(dial.done)
 	defer dial.cancel()
-	framed, connection, err := l.handshake(dial)
+	framed, connection, err := l.handshake(ctx, dial)
 	l.hasStranger.Store(errors.Is(err, pki.ErrOtherRelay))
-	if err == nil {
-		l.handshakeTook.Store(int64(time.Since(*dial.acceptedAt.Load())))
-	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if first := dial.beside; err == nil && first != nil && first == l.dialling {
-		first.overtaken, l.dialling = true, dial
-		first.cancel()
-		l.socket.CompareAndSwap(first.socket.Load(), dial.socket.Load())
-	}
 	wanted := l.dialling == dial
 	if wanted {
 		l.dialling = nil
+	}
+	if wanted && err == nil {
+		l.connectedAt, l.handshakeTook = time.Now(), time.Since(*dial.acceptedAt.Load())
 	}
 	switch {
 	case err != nil:
@@ -292,20 +273,16 @@ func (l *link) connect(dial *pendingDial) {
 }
 
 // handshake returns a new connection, of frames or of HTTP. The HTTP transport makes both, since it knows proxies.
-func (l *link) handshake(dial *pendingDial) (framed *frames.Client, _ *http.ClientConn, _ error) {
+func (l *link) handshake(ctx context.Context, dial *pendingDial) (framed *frames.Client, _ *http.ClientConn, _ error) {
 	overHTTP := new(atomic.Bool)
-	overHTTP.Store(dial.overHTTP())
+	overHTTP.Store(!slices.Contains(dial.protocols, frames.Protocol))
 	dialMetered := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := tcp.Promptly(ctx, l.cluster.dial, l.cluster.slowdown(), network, address)
 		if err != nil {
 			return nil, err
 		}
-		dial.socket.Store(&conn)
 		dial.acceptedAt.Store(new(time.Now()))
-		if !dial.overHTTP() && dial.beside == nil {
-			l.socket.Store(&conn)
-		}
-		return meteredConn{Conn: conn, link: l, overHTTP: overHTTP}, nil
+		return meteredConn{Conn: conn, heard: dial.heard, overHTTP: overHTTP}, nil
 	}
 	takeOver := func(_ string, conn *tls.Conn) http.RoundTripper {
 		framed = frames.NewClient(conn, frames.Timeouts{Ping: pingAfter, Idle: idleLimit})
@@ -325,12 +302,12 @@ func (l *link) handshake(dial *pendingDial) (framed *frames.Client, _ *http.Clie
 	transport.Protocols.SetHTTP1(true)
 	transport.Protocols.SetHTTP2(true)
 	transport.TLSClientConfig.NextProtos = slices.Clone(dial.protocols)
-	connection, err := transport.NewClientConn(dial.ctx, "https", l.address)
+	connection, err := transport.NewClientConn(ctx, "https", l.address)
 	if framed != nil {
 		return framed, nil, nil // the transport's error says only that it has no use for the connection
 	}
 	if err == nil && !overHTTP.Swap(true) {
-		l.heardHTTP.Store(l.heardFrames.Load())
+		dial.heard.http.Store(dial.heard.frames.Load())
 	}
 	return nil, connection, err
 }
@@ -340,22 +317,21 @@ type takenOver struct{}
 
 func (takenOver) RoundTrip(*http.Request) (*http.Response, error) { return nil, http.ErrNotSupported }
 
-// meteredConn tells its link when bytes arrive.
+// meteredConn notes when bytes arrive.
 type meteredConn struct {
 	net.Conn
-	link     *link
+	heard    *arrivals
 	overHTTP *atomic.Bool
 }
 
 func (c meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	l := cmp.Or(c.link.heir.Load(), c.link)
-	now := int64(time.Since(l.born))
+	now := int64(time.Since(c.heard.born))
 	if n > 0 {
-		l.heardAt(c.overHTTP.Load()).Store(now)
+		c.heard.on(c.overHTTP.Load()).Store(now)
 	}
-	if n >= hedge.Segment {
-		l.heardSegment.Store(now)
+	if n >= schedule.Segment {
+		c.heard.segment.Store(now)
 	}
 	return n, err
 }

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/testmode"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -37,15 +37,28 @@ func TestOnlyAPatientCallToOneKeeperOutlastsASlowHandshake(t *testing.T) {
 	})
 }
 
+// A server that does not even say that it is busy cannot be told from a forwarder that has lost the dial, so others run beside that.
 func TestSlowHandshakeIsNotAbandoned(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		network, mocks := startMocks(t, 1)
-		mocks[0].handshake = 15 * time.Second
-		c, _ := newClient(t, network, mocks, Options{})
-		if err := claim(t, c); err != nil || mocks[0].dials.Load() != 1 || mocks[0].claims.Load() != 1 {
-			t.Errorf("after %d dials and %d posts: %v", mocks[0].dials.Load(), mocks[0].claims.Load(), err)
-		}
-	})
+	const handshake = 15 * time.Second
+	for _, test := range []struct {
+		queues bool
+		hosts  uint32
+		dials  int32
+	}{{true, 0, 1}, {false, 8000, 1}, {false, 0, int32(handshake / schedule.RedialEvery)}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startMocks(t, 1)
+				mocks[0].handshake, mocks[0].queues = handshake-time.Millisecond, test.queues
+				c, _ := newClient(t, network, mocks, Options{})
+				if test.hosts > 0 {
+					c.signed.noteEpoch(new(pb.Epoch), test.hosts)
+				}
+				if err := claimWithin(t, c, handshake); err != nil || mocks[0].dials.Load() > test.dials || mocks[0].claims.Load() != 1 {
+					t.Errorf("after %d dials and %d posts: %v", mocks[0].dials.Load(), mocks[0].claims.Load(), err)
+				}
+			})
+		})
+	}
 }
 
 func TestSlowHandshakesLeadToFewOthers(t *testing.T) {
@@ -175,9 +188,9 @@ func TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper(t *testing.T) {
 		}
 		c, preferred := newClient(t, network, mocks, Options{Dial: dial})
 		err := claim(t, c)
-		preferred[0].onClaim = answerAfter(hedge.LeastDelay / 2)
+		preferred[0].onClaim = answerAfter(schedule.LeastDelay / 2)
 		conn, _ := conns.Load(preferred[0].address())
-		time.AfterFunc(hedge.LeastDelay/4, func() { _ = conn.(net.Conn).Close() })
+		time.AfterFunc(schedule.LeastDelay/4, func() { _ = conn.(net.Conn).Close() })
 		err = errors.Join(err, claim(t, c))
 		if err != nil || preferred[0].dials.Load() != 2 || dialsBesideRoster(mocks) != 2 {
 			t.Errorf("its own keeper got %d of %d dials: %v", preferred[0].dials.Load(), dialsBesideRoster(mocks), err)

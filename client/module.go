@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 )
 
 const (
-	// modulePart is how much of a module one call asks for. At about 2 KB/s, that arrives within hedge.Limit.
+	// modulePart is how much of a module one call asks for. At about 2 KB/s, that arrives within schedule.Limit.
 	modulePart = 64 << 10
 	// mostDownloads is how many unfinished modules are kept. A host needs the open epoch's and the next one's.
 	mostDownloads = 4
@@ -126,14 +126,14 @@ func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
 func (c *Client) challengeIfSlow(ctx context.Context, kind string, d *download, took time.Duration) {
 	d.spent, d.slowest = d.spent+took, max(d.slowest, took)
 	source := d.sources[len(d.sources)-1]
-	if c.asksOnly(source) || d.complete() || d.spent < c.cluster.slowdown()*c.signed.patience()<<d.challenges {
+	if _, chosen := c.sole(); chosen || d.complete() || d.spent < c.cluster.slowdown()*c.signed.patience()<<d.challenges {
 		return
 	}
-	rivals := c.route.others(source)
+	rivals := slices.DeleteFunc(c.choices(true), func(e *endpoint) bool { return e == source })
 	for range rivals {
 		rival := rivals[d.nextRival%len(rivals)]
 		d.nextRival++
-		whole, err := c.fetchQuickly(ctx, rival, kind, d.slowest/hedge.SlowFactor)
+		whole, err := c.fetchQuickly(ctx, rival, kind, d.slowest/schedule.SlowFactor)
 		if err == nil {
 			d.arrived, d.size = whole, len(whole)
 			c.route.move(source, rival)
@@ -156,7 +156,7 @@ func (c *Client) fetchQuickly(ctx context.Context, e *endpoint, kind string, lim
 	for !d.complete() {
 		r := d.nextPart(kind)
 		limited, cancel := context.WithTimeout(ctx, limit)
-		answer, err := callForPart(limited, c, e, r)
+		answer, err := callOne(limited, c.pinnedTo(e), r, 0, func(ctx context.Context, e *endpoint) (*pb.GetModuleResponse, error) { return getPart(ctx, e, r) })
 		cancel()
 		if Retryable(err) && !e.connected() {
 			return nil, errDown
@@ -171,27 +171,24 @@ func (c *Client) fetchQuickly(ctx context.Context, e *endpoint, kind string, lim
 	return d.arrived, nil
 }
 
-// fetchPart adds a module's next part. No part can be checked by itself, so none is hedged: the quickest liar would win.
+// fetchPart adds a module's next part.
 func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error {
 	r := d.nextPart(kind)
 	type part struct {
 		*pb.GetModuleResponse
 		source *endpoint
 	}
-	got, err := confirm(ctx, c, func(ctx context.Context, c *Client) (part, error) {
-		return callBy(ctx, c, new(deadline), func(e *endpoint) (part, error) {
-			answer, err := callForPart(ctx, c, e, r)
-			return part{answer, e}, err
+	got, err := confirm(ctx, c, func(ctx context.Context, c *Client) (got part, err error) {
+		got.GetModuleResponse, err = callOne(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetModuleResponse, error) {
+			got.source = e
+			return getPart(ctx, e, r)
 		})
+		return got, err
 	}, need[part]{proven: isAny[part]})
 	if err == nil {
 		d.add(got.GetModuleResponse, got.source)
 	}
 	return err
-}
-
-func callForPart(ctx context.Context, c *Client, e *endpoint, r *pb.GetModuleRequest) (*pb.GetModuleResponse, error) {
-	return callOnce(ctx, c, e, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetModuleResponse, error) { return getPart(ctx, e, r) })
 }
 
 func getPart(ctx context.Context, e *endpoint, r *pb.GetModuleRequest) (answer *pb.GetModuleResponse, err error) {

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -80,9 +80,8 @@ func (c *Client) PostGoodbye(ctx context.Context, r *pb.PostGoodbyeRequest) (*pb
 func (c *Client) postOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostOrderResponse, error) {
 		response, err := e.unary().PostOrder(ctx, r)
-		if response.GetRepeated() && attemptOf(ctx).hedged {
-			attemptOf(ctx).answered.Store(true)
-			sleep(ctx, hedge.LeastDelay) // it may repeat this very call, whose first answer would say so
+		if response.GetRepeated() && attemptOf(ctx).isCopy {
+			sleep(ctx, schedule.LeastDelay) // it may repeat this very call, whose first answer would say so
 		}
 		return response, err
 	})
@@ -100,7 +99,7 @@ func (c *Client) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.Get
 			return briefsThroughRelay(ctx, r)
 		}
 		request := r
-		if a := attemptOf(ctx); a.hedged {
+		if a := attemptOf(ctx); a.wait != heldFor(r.GetWaitMs()) {
 			request = proto.CloneOf(r)
 			request.WaitMs = a.wait.Milliseconds()
 		}

@@ -1,59 +1,72 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
-// noteLimit is how long a note may take to reach a server. By then the seal is past.
+// noteLimit is how long a note, or the copy of a closing post, may take to reach a server. By then the seal is past.
 const noteLimit = 3 * time.Second
 
-// PostNote raises a claim just before the seal. It sends the note once to the client's own server, and to each standby
-// that an urgent Watch has connected, and returns when one has it. That promises nothing: only the seal shows whether the note counted.
+const mostPaths = 3
+
+// PostNote raises a claim just before the seal. It sends the note once by each of a host's paths, and
+// returns when one server has it. That promises nothing: only the seal shows whether the note counted.
 // A slower copy may read the request after the call has returned.
 func (c *Client) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
-	servers := c.noteServers()
-	results := make(chan error, len(servers))
-	for _, e := range servers {
-		go func() { results <- c.sendNote(context.WithoutCancel(ctx), e, r) }()
+	return byAllPaths(ctx, c, func(ctx context.Context, by *Client) (*pb.PostNoteResponse, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteLimit)
+		defer cancel()
+		if _, chosen := by.sole(); !chosen {
+			by = by.pinnedTo(by.route.current())
+		}
+		// A relay is called as a keeper is, since there is no answer to sign.
+		return callOne(ctx, by, r, 0, func(ctx context.Context, _ *endpoint) (*pb.PostNoteResponse, error) {
+			response := new(pb.PostNoteResponse)
+			return response, callForUnsigned(ctx, api.NodeServicePostNoteProcedure, r, response)
+		})
+	})
+}
+
+// byAllPaths makes a call for which any wait is lost pay, and a copy by each other path that is connected.
+// It returns the first answer, or else the call's error. The copies go on, since the answer may be false.
+func byAllPaths[R proto.Message](ctx context.Context, c *Client, post func(context.Context, *Client) (R, error)) (none R, _ error) {
+	ways := []*Client{c}
+	for _, e := range c.choices(true)[1:] {
+		if len(ways) < mostPaths && !c.namesKeeper() && e.connected() {
+			ways = append(ways, c.pinnedTo(e))
+		}
 	}
-	err := pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the network has no keeper %d", cmp.Or(c.only, c.named))
-	for range servers {
+	outcomes := make(chan opinion[R], len(ways))
+	for _, way := range ways {
+		go func() {
+			limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), noteLimit)
+			defer cancel()
+			if way == c {
+				limited = ctx
+			}
+			o := opinion[R]{way: way}
+			o.answer, o.keeper, o.err = whoAnswers(limited, way, post)
+			outcomes <- o
+		}()
+	}
+	var own opinion[R]
+	for range ways {
 		select {
-		case err = <-results:
+		case o := <-outcomes:
+			if o.err == nil || o.way == c && o.counts() {
+				return o.give(ctx)
+			} else if o.way == c {
+				own = o
+			}
 		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if err == nil {
-			return new(pb.PostNoteResponse), nil
+			return none, ctx.Err()
 		}
 	}
-	return nil, err
-}
-
-func (c *Client) noteServers() []*endpoint {
-	own := c.next()
-	switch {
-	case own == nil:
-		return nil
-	case c.only != 0:
-		return []*endpoint{own}
-	}
-	return append(c.route.warm(own), own)
-}
-
-// sendNote calls a relay as it does a keeper, since there is no answer to sign.
-func (c *Client) sendNote(ctx context.Context, e *endpoint, r *pb.PostNoteRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, noteLimit)
-	defer cancel()
-	a := c.begin(ctx, e, r, 0)
-	defer a.end()
-	response := new(pb.PostNoteResponse)
-	err := a.refusalFor(context.Background(), callForUnsigned(a.ctx, api.NodeServicePostNoteProcedure, r, response))
-	a.report(response, err)
-	return err
+	return own.give(ctx)
 }

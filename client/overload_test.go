@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -19,11 +19,11 @@ func TestShortCallsLeaveAnOverloadedServer(t *testing.T) {
 					preferred[0].onClaim = overload
 					start := time.Now()
 					for claimWithin(t, c, deadline) != nil {
-						if time.Since(start) > overloadLimit+deadline {
+						if time.Since(start) > schedule.OverloadStay+deadline {
 							t.Fatal("the client has stayed")
 						}
 					}
-					if took := time.Since(start); took < overloadLimit {
+					if took := time.Since(start); took < schedule.OverloadStay {
 						t.Errorf("it left after %v", took)
 					}
 				})
@@ -82,7 +82,7 @@ func TestAnOverloadedKeeperIsLeftAtOnceOnlyForAnOpenConnection(t *testing.T) {
 		if err := claimWithin(t, c, time.Millisecond); err != nil || total(mocks, dialsOf) != dials {
 			t.Errorf("after %d dials: %v", total(mocks, dialsOf)-dials, err)
 		}
-		if c.route.hedges.ReadyAt().After(time.Now().Add((1 - hedge.MostLost) * hedge.LostEvery)) {
+		if c.route.memory.Budget.ReadyAt().After(time.Now().Add((1 - schedule.MostLost) * schedule.LostEvery)) {
 			t.Error("a move that was served has cost a hedge")
 		}
 	})

@@ -9,10 +9,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	tcp "kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/wire/envelope"
-	"kestrelgrid.example/assay/internal/wire/hedge"
-	"kestrelgrid.example/assay/internal/wire/speakers"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -74,6 +72,7 @@ func (a *attempt) askInTurn(ctx context.Context, response proto.Message, questio
 		if err != nil {
 			continue // the network file gives this keeper no identity
 		}
+		a.run.noteAsked(k.GetId())
 		err = a.send(ctx, question, response)
 		if a.client.named != 0 || !errors.Is(err, errKeeperGone) {
 			return err
@@ -99,9 +98,7 @@ func (a *attempt) send(ctx context.Context, question *pb.Question, response prot
 	}
 	now := a.client.signed.noteTime(reply.GetAttestation().GetNow(), start)
 	err = envelope.Read(reply.GetAnswer(), reply.GetAttestation(), response)
-	if !Retryable(err) {
-		speakers.Note(ctx, reply.GetAttestation().GetKeeper())
-	}
+	a.signer = reply.GetAttestation().GetKeeper()
 	if watched, isWatch := response.(*pb.WatchResponse); isWatch && err == nil {
 		a.checkNewsDelay(watched, now, time.Since(start))
 	}
@@ -132,7 +129,7 @@ func (a *attempt) rejectServer(reason error) error {
 }
 
 func (c *Client) reject(e *endpoint) {
-	c.route.leave(e)
+	c.route.fault(e)
 	c.route.demote(e)
 }
 
@@ -146,15 +143,13 @@ func (a *attempt) checkNewsDelay(watched *pb.WatchResponse, now int64, took time
 	watched.Now = now
 	a.client.signed.noteEpoch(e, watched.GetHosts())
 	patience, route := a.client.signed.patience(), a.client.route
-	// The time for which the answer has lain on this machine is not the relay's.
-	excess := time.Duration(now-newsAt)*time.Millisecond - patience
-	if excess <= 0 || excess <= tcp.SinceArrival(a.lane().socket()) {
+	if time.Duration(now-newsAt)*time.Millisecond <= patience {
 		return
 	}
 	// All hosts are busiest just after news, and the next news is a phase away. So the move waits for a random time.
 	first := route.demote(a.endpoint)
 	due := time.Now().Add(rand.N(patience))
-	time.AfterFunc(time.Until(due), func() { route.moveIfOnTime(a.endpoint, first, patience/hedge.SlowFactor, due) })
+	time.AfterFunc(time.Until(due), func() { route.moveIfOnTime(a.endpoint, first, patience/schedule.SlowFactor, due) })
 }
 
 // moveIfOnTime is moveIfPrompt, unless the process runs late. No relay would then seem prompt, and the dial would make it later.

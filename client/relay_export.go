@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -48,15 +48,15 @@ func newRelayedExport(c *Client, request *pb.ExportRequest, yield func(*pb.Expor
 }
 
 // resume takes the rest of the export from one relay. After the last message, its error is errStop.
-func (x *relayedExport) resume(ctx context.Context, e *endpoint) (progress bool, err error) {
+func (x *relayedExport) resume(ctx context.Context, e *endpoint) error {
 	limited, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	limit := (hedge.Limit + 2*x.client.signed.patience()) << min(x.holds, exportDoublings)
+	limit := (schedule.Limit + 2*x.client.signed.patience()) << min(x.holds, exportDoublings)
 	timer, deadline := time.AfterFunc(limit, func() { cancel(errExportHeld) }), time.Now().Add(limit)
 	defer timer.Stop()
 	before, rest := x.yielded, restOf(x.request, x.yielded, x.digest.Sum())
 	var ended error
-	progress, err = x.pieces.receive(limited, x.client, e, rest, func(message *pb.ExportResponse) error {
+	err := x.pieces.receive(limited, rest, func(message *pb.ExportResponse) error {
 		// The reader's time is not the relay's.
 		timer.Stop()
 		left := time.Until(deadline)
@@ -77,20 +77,21 @@ func (x *relayedExport) resume(ctx context.Context, e *endpoint) (progress bool,
 	x.refused = false
 	switch {
 	case err == nil || errors.Is(ended, errExportCut):
-		return progress, x.leave(e, errExportCut)
+		return x.leave(e, errExportCut)
 	case ended != nil:
-		return progress, ended
+		return ended
 	case before > 0 && pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT:
-		return progress, ErrExportAgain
+		return ErrExportAgain
 	case errors.Is(context.Cause(limited), errExportHeld):
 		x.holds++
-		return progress || x.holds <= exportDoublings, x.leave(e, errExportHeld)
+		attemptOf(ctx).progressed.CompareAndSwap(false, x.holds <= exportDoublings)
+		return x.leave(e, errExportHeld)
 	}
 	if refusal, is := errors.AsType[*pb.Refusal](err); is {
 		refusal.RetryAfterMs = min(refusal.GetRetryAfterMs(), x.client.signed.patience().Milliseconds())
 		x.refused = !Retryable(refusal)
 	}
-	return progress, err
+	return err
 }
 
 func (x *relayedExport) leave(e *endpoint, reason error) error {

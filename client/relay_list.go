@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -39,7 +39,7 @@ func (c *Client) RenewRelay(ctx context.Context, relay *pb.Relay, r *pb.RenewReq
 func callRelayItself[Q, R any](ctx context.Context, c *Client, relay *pb.Relay, request Q, method func(context.Context, Q) (R, error)) (R, error) {
 	e := c.cluster.newEndpoint(relayTarget(relay))
 	defer e.hangUp()
-	ctx, cancel := context.WithTimeout(ctx, hedge.Limit)
+	ctx, cancel := context.WithTimeout(ctx, schedule.Limit)
 	defer cancel()
 	response, err := method(e.bind(ctx), request)
 	if err != nil {

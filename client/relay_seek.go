@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -44,9 +45,8 @@ func (c *cluster) noteOutcome(e *endpoint, err error) {
 		c.seeker.served.Store(true)
 	}
 	since, reason := c.seeker.unservedAt.Load(), pb.ReasonOf(err)
-	silent := errors.Is(err, context.DeadlineExceeded) && !e.connected()
 	switch {
-	case !c.mayBeOutdated(e) || !silent && reason != pb.Reason_REASON_UNAVAILABLE || errors.Is(err, errKeeperGone):
+	case !c.mayBeOutdated(e) || reason != pb.Reason_REASON_UNAVAILABLE || errors.Is(err, errKeeperGone):
 		if since != nil {
 			c.seeker.unservedAt.Store(nil)
 		}
@@ -64,7 +64,7 @@ func (c *cluster) askIfStranger(e *endpoint) {
 		return
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), hedge.Limit/2)
+		ctx, cancel := context.WithTimeout(context.Background(), schedule.Limit/2)
 		defer cancel()
 		c.askForRelays(ctx, c.newEndpoint(e.asStranger()))
 	}()
@@ -74,21 +74,53 @@ func (t target) asStranger() target {
 	return target{id: t.id, relay: true, address: t.address, stranger: true}
 }
 
-// seekIfSilent starts a search if nothing comes from an endpoint that is late, unless it is stopped first.
-func (c *cluster) seekIfSilent(e *endpoint) *time.Timer {
-	due := time.Now().Add(DefaultPatience)
-	return time.AfterFunc(DefaultPatience, func() { c.judgeSilence(e, due) })
+// callSearch is one call's part in the search.
+type callSearch struct {
+	// relays is the list that the call goes by, and done is closed once the search for a later one, if any, is over.
+	relays   *pb.RelayList
+	done     <-chan struct{}
+	soughtAt time.Time
+	silence  *time.Timer
+}
+
+// watch starts a search if nothing comes from the home of a call that is late.
+func (s *callSearch) watch(r *run) {
+	if s.silence == nil && !r.call.Sole {
+		c, home, due := r.client.cluster, r.client.route.current(), time.Now().Add(DefaultPatience)
+		s.silence = time.AfterFunc(DefaultPatience, func() { c.judgeSilence(home, due) })
+	}
+}
+
+// prolongs keeps a call whose patience is over going while a later list of relays may yet help it.
+func (s *callSearch) prolongs(r *run) bool {
+	c := r.client.cluster
+	if r.call.Sole || pb.ReasonOf(r.last.err) != pb.Reason_REASON_UNAVAILABLE || errors.Is(r.last.err, errKeeperGone) || !c.mayBeOutdated(r.last.endpoint) {
+		return false
+	}
+	if s.done == nil {
+		s.done, s.soughtAt = c.seek(), time.Now()
+	}
+	select {
+	case <-s.done:
+		return false
+	default:
+		r.call.Prolong(time.Now().Add(schedule.LeastDelay))
+		return time.Since(s.soughtAt) < schedule.Limit/2
+	}
 }
 
 // judgeSilence draws no conclusion in a process that runs late, as the answer may lie unread. The call's failure will start a search.
 func (c *cluster) judgeSilence(e *endpoint, due time.Time) {
-	if runsOnTime(due) && c.mayBeOutdated(e) && e.quietFor() >= DefaultPatience {
+	if runsOnTime(due) && c.mayBeOutdated(e) && time.Since(lane{endpoint: e}.facts().HeardAt) >= DefaultPatience && time.Since(lane{e, true}.facts().HeardAt) >= DefaultPatience {
 		c.seek()
 	}
 }
 
 // runsOnTime reports whether the process has come through its queue of goroutines soon after a timer was due.
-func runsOnTime(due time.Time) bool { return lateness(due) < hedge.LeastDelay }
+func runsOnTime(due time.Time) bool {
+	runtime.Gosched() // Go runs timers ahead of the network
+	return time.Since(due) < schedule.LeastDelay
+}
 
 // seek starts a search unless there has just been one, and returns the latest one's done.
 func (c *cluster) seek() <-chan struct{} {
@@ -110,8 +142,8 @@ func (c *cluster) search(release func()) {
 	defer release()
 	before := c.members.Load()
 	// A crowd's relays may only be busy with its own dials.
-	time.Sleep(retry.Jitter(min(hedge.AllDials(int(c.seeker.hosts.Load())), currentFor)))
-	ctx, found := context.WithTimeout(context.Background(), hedge.Limit/2)
+	time.Sleep(retry.Jitter(min(schedule.AllDials(int(c.seeker.hosts.Load())), currentFor)))
+	ctx, found := context.WithTimeout(context.Background(), schedule.Limit/2)
 	defer found()
 	var asking sync.WaitGroup
 	for _, t := range before.sourcesOfRelays() {
@@ -125,13 +157,13 @@ func (c *cluster) search(release func()) {
 			}
 			close(failed)
 		})
-		wake.Sleep(ctx, hedge.LeastDelay, failed)
+		wake.Sleep(ctx, schedule.LeastDelay, failed)
 		// When a network is overloaded all its hosts search, and each further dial adds to the load.
-		if before.relayed() && (e.inHandshake() || e.connected()) {
+		if now := (lane{endpoint: e}).facts(); before.relayed() && (now.Accepted || now.Connected) {
 			wake.Sleep(ctx, silenceLimit, failed)
 		}
 	}
-	defer time.AfterFunc(hedge.LongestQuiet, release).Stop()
+	defer time.AfterFunc(schedule.LongestQuiet, release).Stop()
 	asking.Wait()
 	// Calls that hang at a relay which is no longer listed, or at a keeper's private port, can now go elsewhere.
 	staying := c.members.Load().endpoints

@@ -12,7 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -22,7 +22,7 @@ func hungRelays(t *testing.T) (network *pb.Network, keeper *mock, dial dialFunc)
 	const count = 6
 	network, relays := startRelays(t, count)
 	for _, m := range relays {
-		m.handshake = 2 * hedge.Limit
+		m.handshake = 2 * schedule.Limit
 	}
 	direct, keepers := startMocks(t, count+1)
 	keeper = keepers[count]
@@ -35,7 +35,7 @@ func TestHungRelaysHoldACallForNoMoreThanItsPatienceAndTwoTries(t *testing.T) {
 		network, _, dial := hungRelays(t)
 		c, start := must[*Client](t)(New(network, Options{Dial: dial})), time.Now()
 		defer c.Close()
-		if err := claim(t, c); !Retryable(err) || time.Since(start) > 2*hedge.Limit+DefaultPatience+hedge.LongestQuiet {
+		if err := claim(t, c); !Retryable(err) || time.Since(start) > 2*schedule.Limit+DefaultPatience+schedule.LongestQuiet {
 			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
 		}
 	})
@@ -55,7 +55,7 @@ func TestAClientOfHungRelaysAsksAKeeperInTimeWhateverItsDeadlines(t *testing.T) 
 					_, _ = c.PostClaim(ctx, new(pb.PostClaimRequest))
 					cancel()
 				}
-				if took := time.Since(start); took < DefaultPatience || took > DefaultPatience+3*probeAfter {
+				if took := time.Since(start); took < DefaultPatience || took > DefaultPatience+3*time.Second {
 					t.Errorf("the keeper had the claim after %v of virtual time", took)
 				}
 			})
@@ -113,7 +113,7 @@ func TestACallWaitsUntilItsSearchHasAskedEveryKeeper(t *testing.T) {
 		if err := claim(t, c); err != nil || c.Relays().GetGeneration() != 9 {
 			t.Errorf("the call ended with the list {%v}: %v", c.Relays(), err)
 		}
-		time.Sleep(hedge.Limit)
+		time.Sleep(schedule.Limit)
 	})
 }
 
@@ -139,7 +139,7 @@ func TestASubscriberHearsOfARosterBeforeItsOnlyKeeperGoes(t *testing.T) {
 		mocks[0].roster = signedRoster(network, 2, network.GetKeepers()...)
 		network.Keepers = network.GetKeepers()[:1]
 		c, _ := newClient(t, network, mocks, Options{})
-		time.AfterFunc(probeAfter/2, mocks[0].stop)
+		time.AfterFunc(time.Second/2, mocks[0].stop)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for _, err := range c.Facts(ctx, mockFacts) {
@@ -197,7 +197,7 @@ func overloaded(t *testing.T, handshake time.Duration) (*Client, []*mock) {
 	direct, keepers := startMocks(t, 6)
 	keepers = keepers[1:]
 	for _, m := range keepers {
-		m.handshake = hedge.Limit
+		m.handshake = schedule.Limit
 	}
 	network.Keepers = append(network.Keepers, direct.GetKeepers()[1:]...)
 	network.Keepers[0].Address = "private.invalid:7400"
@@ -214,12 +214,12 @@ func TestAClientOfAnOverloadedNetworkDialsFewKeepers(t *testing.T) {
 	for late, want := range map[time.Duration]int32{3 * time.Second: 1, 7 * time.Second: 2} {
 		t.Run(late.String(), func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
-				c, keepers := overloaded(t, DefaultPatience+probeAfter+late)
+				c, keepers := overloaded(t, DefaultPatience+time.Second+late)
 				defer c.Close()
 				if err := claim(t, c); err != nil {
 					t.Fatal(err)
 				}
-				time.Sleep(hedge.Limit / 2)
+				time.Sleep(schedule.Limit / 2)
 				var dials int32
 				for _, m := range keepers {
 					dials += m.dials.Load()
@@ -239,8 +239,8 @@ func TestAStarvedClientTakesNoSilenceForALostRelay(t *testing.T) {
 		defer c.Close()
 		time.Sleep(DefaultPatience)
 		for want, late := range []time.Duration{time.Second, 0} {
-			c.cluster.judgeSilence(c.next(), time.Now().Add(-late))
-			time.Sleep(hedge.Limit / 2)
+			c.cluster.judgeSilence(c.route.current(), time.Now().Add(-late))
+			time.Sleep(schedule.Limit / 2)
 			if dials := int(keeper.dials.Load()); dials != want {
 				t.Errorf("a client that runs %v late dials the keeper %d times", late, dials)
 			}
@@ -252,9 +252,9 @@ func TestAStarvedClientTriesNoOtherRelayForLateNews(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startRelays(t, 2)
 		c, preferred := newClient(t, network, mocks, Options{})
-		home := c.next()
+		home := c.route.current()
 		for want, late := range []time.Duration{time.Second, 0} {
-			c.route.moveIfOnTime(home, c.route.others(home)[0], time.Second, time.Now().Add(-late))
+			c.route.moveIfOnTime(home, c.choices(true)[1], time.Second, time.Now().Add(-late))
 			if dials := int(preferred[1].dials.Load()); dials != want {
 				t.Errorf("a client that runs %v late dials the other relay %d times", late, dials)
 			}

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -122,9 +124,10 @@ func TestAPostMayQueueLongerInALargeEpoch(t *testing.T) {
 		{1_000_000, time.Hour, 150 * time.Second, 30 * time.Second},
 		{1_000_000, 80 * time.Second, 20 * time.Second, 10 * time.Second},
 	} {
-		var w signedState
+		client := clusterOf(sitedRelays(1)).client(Options{})
+		w := client.signed
 		w.noteEpoch(&pb.Epoch{SealedAt: 1, Seal: &pb.Seal{Claims: c.claims}, Params: &pb.Params{ValidationMs: c.window.Milliseconds()}}, 0)
-		if post := w.terms(new(pb.PostOpeningRequest), history{}).Patience; post != c.post || w.patience() != c.poll {
+		if post := client.terms(new(pb.PostOpeningRequest)).Queue; post != c.post || w.patience() != c.poll {
 			t.Errorf("%+v: a post gets %v, and a poll %v", c, post, w.patience())
 		}
 	}
@@ -167,20 +170,31 @@ func TestOnlyTheOperatorsLaterListIsFollowed(t *testing.T) {
 }
 
 func TestPollsLeaveARelayWithTheirClientAlone(t *testing.T) {
-	for relays, leaves := range map[int]bool{1: false, 2: true} {
-		synctest.Test(t, func(t *testing.T) {
-			list := &pb.RelayList{Relays: []*pb.Relay{{Id: 1}, {Id: 2}}[:relays]}
-			c := newCluster(&pb.Network{Relays: list}, Options{}).client(Options{})
-			home, other := c.route.current(), c.Share(c.options)
-			other.route.current()
-			poll, neighbour := c.begin(t.Context(), home, nil, time.Hour), other.begin(t.Context(), home, nil, time.Hour)
-			_ = poll.rejectServer(errLate)
-			synctest.Wait()
-			if left := poll.ctx.Err() != nil; left != leaves || neighbour.ctx.Err() != nil {
-				t.Errorf("with %d relays, the poll ended with %v, and another client's with %v", relays, poll.ctx.Err(), neighbour.ctx.Err())
-			}
-			poll.end()
-			neighbour.end()
+	for relays, want := range map[int]int32{1: 2, 2: 1} {
+		t.Run(fmt.Sprint(relays), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				network, mocks := startRelays(t, relays)
+				c, preferred := newClient(t, network, mocks, Options{})
+				var held [2]atomic.Int32
+				for i, m := range preferred {
+					m.onWatch = func(ctx context.Context) *pb.WatchResponse {
+						held[i].Add(1)
+						<-ctx.Done()
+						return nil
+					}
+				}
+				var ended atomic.Int32
+				c.options.Observe = func(Attempt) { ended.Add(1) }
+				for _, poller := range []*Client{c, c.Share(c.options)} {
+					go func() { _, _ = poller.Watch(t.Context(), &pb.WatchRequest{WaitMs: 25_000}) }()
+				}
+				time.Sleep(time.Second)
+				c.route.move(c.route.current(), c.choices(true)[relays-1])
+				time.Sleep(time.Second)
+				if stayed := 2 - ended.Load(); stayed != want || held[1].Load() != 2-want {
+					t.Errorf("%d polls have stayed, and the other relay holds %d", stayed, held[1].Load())
+				}
+			})
 		})
 	}
 }

@@ -2,61 +2,56 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/retry"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 )
 
-const (
-	// A move costs a handshake, so a client that has just moved puts up with refusals for moveEvery. That outlasts
-	// most elections. It does not grow, or hosts would be slow to find the majority that serves after an outage.
-	moveEvery = 1200 * time.Millisecond
-	// returnAfter is how long, at most, a client waits before it tries to go back to its first choice.
-	// By then the trouble that moved it, and perhaps all other clients, is over.
-	returnAfter = 2 * time.Minute
-)
+// returnAfter is how long, at most, a client waits before it tries to go back to its first choice.
+// By then the trouble that moved it, and perhaps all other clients, is over.
+const returnAfter = 2 * time.Minute
 
-// route chooses the one endpoint that gets a client's calls, its home.
+// route has a client's paths: its home, which gets its calls, and for a host one or two spares in other sites. It is a user of their links.
 type route struct {
 	cluster *cluster
 	spread  []byte
-	// probing is set while probes are raced for an abandoned call.
-	probing atomic.Bool
-	// stranded is set from when no server takes a dial until one speaks. Then all hosts dial at once.
-	stranded atomic.Bool
-	paths    paths
+	// seeking is set while a better home is sought for the successors of an abandoned call. streamed is set once the paths have streams.
+	seeking, streamed atomic.Bool
+	changed           wake.Signal
 
 	mu sync.Mutex
-	// order is the endpoints of members, the first choice first. The route is a user of home's link.
+	// order is the endpoints of members, the first choice first, without the keepers that are shunned.
 	members *members
 	order   []*endpoint
-	home    *endpoint
-	// shunned are keepers that order leaves out.
 	shunned []uint64
+	home    *endpoint
+	// spares are the other paths, of which it keeps as many as are wanted.
+	spares []*endpoint
+	wanted int
 	// returnAt is when to try the first choice again, if that is not home.
 	returnAt time.Time
-	// stay is how long the client puts up with refusals, from refusedAt on. An answer resets both.
-	stay      time.Duration
-	refusedAt time.Time
-	// overload and owed let calls add up whose deadlines are short: home has refused them, or has kept them waiting. An answer resets both.
-	overload overloadStay
-	owed     time.Duration
-	// atHome ends when the client leaves its home.
-	atHome    context.Context
-	leaveHome context.CancelFunc
+	// runs are the calls under way, which share the memory.
+	runs   map[*run]bool
+	memory schedule.Memory
+}
 
-	pace   hedge.Pace
-	hedges hedge.Budget
-	// Calls that are late together share the token that was taken for paidFor at paidAt.
-	paidFor *endpoint
-	paidAt  time.Time
+// newRoute returns a route that leaves out some keepers.
+func newRoute(c *cluster, spread []byte, shunned []uint64) *route {
+	return &route{cluster: c, spread: spread, shunned: shunned, runs: map[*run]bool{}}
+}
+
+func (r *route) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
 }
 
 // current returns the client's home.
@@ -64,12 +59,54 @@ func (r *route) current() *endpoint {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.followRoster()
+	return r.home
+}
+
+// paths returns a host's paths, the home first, and a channel that is closed when they change. It is for their streams.
+func (c *Client) paths() (servers []*endpoint, changed <-chan struct{}) {
+	c.route.streamed.Store(true)
+	changed = c.route.changed.Wait()
+	// Until it has heard of the crowd, a client may be one of many.
+	hosts := cmp.Or(c.signed.hosts(), math.MaxInt32)
+	return c.route.keepPaths(schedule.Paths(hosts, len(c.cluster.members.Load().endpoints))), changed
+}
+
+// keepPaths returns so many paths, the home first, and keeps them from now on.
+func (r *route) keepPaths(count int) []*endpoint {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.followRoster()
+	if r.wanted != count-1 {
+		r.wanted = count - 1
+		r.setPaths(r.home)
+	}
+	return slices.Concat([]*endpoint{r.home}, r.spares)
+}
+
+// keepSpare returns the paths, with at least one spare if there is another server.
+func (r *route) keepSpare() []*endpoint {
+	count := 2
+	r.locked(func() { count = max(count, 1+r.wanted) })
+	return r.keepPaths(count)
+}
+
+// followRoster ranks the endpoints by a hash of the client's own, so the clients of a lost one spread evenly over the rest. It also goes back to the first choice.
+func (r *route) followRoster() {
+	if members := r.cluster.members.Load(); members != r.members {
+		rank := make(map[*endpoint]uint64, len(members.endpoints))
+		for _, e := range members.endpoints {
+			sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, e.id), r.spread...))
+			rank[e] = binary.BigEndian.Uint64(sum[:])
+		}
+		r.members = members
+		r.order = slices.SortedFunc(slices.Values(r.withoutShunned(members.endpoints)), func(a, b *endpoint) int { return cmp.Compare(rank[a], rank[b]) })
+		r.setPaths(r.order[max(slices.Index(r.order, r.home), 0)])
+	}
 	if r.home != r.order[0] && time.Now().After(r.returnAt) {
 		r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
 		// Without this, a rolling restart would leave the loads uneven for good.
 		go r.moveIfPrompt(r.home, r.order[0], silenceLimit)
 	}
-	return r.home
 }
 
 // moveIfPrompt moves the client from one endpoint to another, if that connects and says that it is ready within limit.
@@ -81,202 +118,113 @@ func (r *route) moveIfPrompt(from, to *endpoint, limit time.Duration) {
 	}
 }
 
-// followRoster ranks the endpoints by a hash of the client's own, so the clients of a lost one spread evenly over the rest.
-func (r *route) followRoster() {
-	members := r.cluster.members.Load()
-	if members == r.members {
-		return
+// choices returns the endpoints that may answer a call: the home, and if all is set, the others.
+func (c *Client) choices(all bool) []*endpoint {
+	if sole, _ := c.sole(); sole != nil {
+		return []*endpoint{sole}
 	}
-	rank := make(map[*endpoint]uint64, len(members.endpoints))
-	for _, e := range members.endpoints {
-		sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, e.id), r.spread...))
-		rank[e] = binary.BigEndian.Uint64(sum[:])
-	}
-	r.members = members
-	r.order = slices.SortedFunc(slices.Values(r.withoutShunned(members.endpoints)), func(a, b *endpoint) int { return cmp.Compare(rank[a], rank[b]) })
-	r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
-	if !slices.Contains(r.order, r.home) {
-		r.setHome(r.order[0])
-	}
-}
-
-// others returns the endpoints that follow e in the client's order, with those lately beaten last.
-func (r *route) others(e *endpoint) []*endpoint {
+	r := c.route
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.followRoster()
+	if !all {
+		return []*endpoint{r.home}
+	}
+	others := r.others(r.home)
+	// A handshake is what a copy costs most.
+	slices.SortStableFunc(others, firstIf(func(e *endpoint) bool { return e.connected() && !e.avoided() }))
+	return slices.Insert(others, 0, r.home)
+}
+
+// others returns the endpoints that follow e in the client's order. Those in other sites come first, and those that were lately left last.
+func (r *route) others(e *endpoint) []*endpoint {
 	at := slices.Index(r.order, e)
-	var sound, beaten []*endpoint
-	for _, other := range slices.Concat(r.order[at+1:], r.order[:max(at, 0)]) {
-		if other.avoided() {
-			beaten = append(beaten, other)
-		} else {
-			sound = append(sound, other)
+	others := slices.Concat(r.order[at+1:], r.order[:max(at, 0)])
+	slices.SortStableFunc(others, firstIf(func(other *endpoint) bool { return !r.members.placed.isNear(e, other) }))
+	slices.SortStableFunc(others, firstIf(func(other *endpoint) bool { return !other.avoided() }))
+	return others
+}
+
+// firstIf returns an order in which those come first that have a property.
+func firstIf[T any](has func(T) bool) func(a, b T) int {
+	rank := func(v T) int {
+		if has(v) {
+			return 0
 		}
+		return 1
 	}
-	return append(sound, beaten...)
+	return func(a, b T) int { return rank(a) - rank(b) }
 }
 
-// warm returns those of the others that are not avoided, and need no handshake.
-func (r *route) warm(e *endpoint) []*endpoint {
-	return slices.DeleteFunc(r.others(e), func(other *endpoint) bool { return other.avoided() || !other.connected() })
-}
-
-// leaveForWarm moves to a warm endpoint, if there is one and the client has a hedge to spend on it.
-func (r *route) leaveForWarm(e *endpoint) (left bool) {
-	warm := r.warm(e)
-	if len(warm) == 0 || r.current() != e {
-		return false
-	}
-	paid, _ := r.payForHedge(time.Now(), warm[0])
-	if paid {
-		r.move(e, warm[0])
-	}
-	return paid
-}
-
-func (e *endpoint) avoid() { e.beatenAt.Store(new(time.Now())) }
-
-// avoided reports whether the endpoint was lately beaten. Going back to it may cost a hedge.
-func (e *endpoint) avoided() bool {
-	at := e.beatenAt.Load()
-	return at != nil && time.Since(*at) < hedge.LostEvery
-}
-
-// history is what a route knows that bears on the next call to an endpoint.
-type history struct {
-	pace    hedge.Pace
-	servers int
-	// owed is how long the endpoint has kept abandoned calls waiting.
-	owed time.Duration
-	// moved is set if the client has had no answer since it last moved.
-	moved, stranded bool
-	slowdown        time.Duration
-}
-
-func (r *route) history(e *endpoint) history {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	h := history{pace: r.pace, servers: len(r.cluster.members.Load().endpoints), moved: r.stay > 0, stranded: r.stranded.Load(), slowdown: r.cluster.slowdown()}
-	if r.home == e && !r.probing.Load() {
-		h.owed = r.owed
-	}
-	return h
-}
-
-func (r *route) noteAnswerTime(took time.Duration, unbeaten bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.pace.Note(took, unbeaten)
-}
-
-// noteOwed adds the wait of an abandoned call, and reports whether the caller is to race probes. The first since an answer does.
-func (r *route) noteOwed(e *endpoint, waited time.Duration) (probe bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.home != e {
-		return false
-	}
-	r.owed = min(r.owed+waited, hedge.Limit/2)
-	return r.owed <= waited && r.probing.CompareAndSwap(false, true)
-}
-
-// payForHedge returns the time from which a hedge may go to an endpoint. If that has come, it reports whether it took a token.
-func (r *route) payForHedge(now time.Time, e *endpoint) (paid bool, readyAt time.Time) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.paidFor == e && now.Sub(r.paidAt) < hedge.LeastDelay || e.inDial() {
-		return false, now
-	}
-	if readyAt := r.hedges.ReadyAt(); now.Before(readyAt) {
-		return false, readyAt
-	}
-	r.hedges.Take(now)
-	r.paidFor, r.paidAt = e, now
-	return true, now
-}
-
-func (r *route) refundHedge() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.hedges.GiveBack()
-}
-
-// noteAnswer notes that an endpoint has served a call.
-func (r *route) noteAnswer(e *endpoint) {
-	r.stranded.Store(false)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.home == e {
-		r.stay, r.refusedAt = 0, time.Time{}
-		r.overload, r.owed = overloadStay{}, 0
-	}
-}
-
-// noteRefusal notes that an endpoint cannot serve, and returns since when, and how long the client is to stay.
-func (r *route) noteRefusal(e *endpoint) (since time.Time, stay time.Duration) {
-	r.stranded.Store(false)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.home == e && r.refusedAt.IsZero() {
-		r.refusedAt = time.Now()
-	}
-	return r.refusedAt, r.stay
-}
-
-// noteOverload notes that an endpoint has had no room for a call, and reports whether it has served none for a whole stay.
-func (r *route) noteOverload(e *endpoint) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.home == e && r.overload.refused(time.Now(), e, overloadLimit)
-}
-
-// leave moves to the next endpoint, unless another call has left e already.
-func (r *route) leave(e *endpoint) {
-	if others := r.others(e); len(others) > 0 {
-		r.move(e, others[0])
-	}
-}
-
-// move is leave, to a given endpoint.
+// move changes the home, unless another call has done so already.
 func (r *route) move(from, to *endpoint) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.home != from || to == from || !slices.Contains(r.order, to) {
-		return
+	if r.home == from && to != from && slices.Contains(r.order, to) {
+		from.avoid()
+		r.setPaths(to)
 	}
-	r.setHome(to)
-	r.stay, r.refusedAt = moveEvery, time.Time{}
-	r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
 }
 
-// setHome lets the old home's connection close once its calls have ended.
-func (r *route) setHome(e *endpoint) {
-	e.use()
-	if r.home != nil {
-		r.leaveHome()
-		r.home.release()
-	}
-	r.home, r.owed = e, 0
-	r.atHome, r.leaveHome = context.WithCancel(context.Background())
-}
-
-// changes returns a channel that is closed when the client next moves.
-func (r *route) changes() <-chan struct{} {
+// fault replaces a server that has lied, or whose stream has ended or fallen behind. The calls that wait there go on elsewhere at once.
+func (r *route) fault(e *endpoint) {
+	e.faultAt.Store(new(time.Now()))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.followRoster()
-	return r.atHome.Done()
+	home := r.home
+	if others := r.others(e); e == home && len(others) > 0 {
+		home = slices.Concat(r.spares, others)[0]
+	}
+	r.setPaths(home)
 }
 
-// afterLeaving calls f once e is not the client's home, as context.AfterFunc does.
-func (r *route) afterLeaving(e *endpoint, f func()) (stop func() bool) {
+// leaveIdle leaves a home that has served no call since a time, for a token, and reports whether it has.
+func (r *route) leaveIdle(home *endpoint, since time.Time) bool {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.home != e {
-		return func() bool { return false }
+	leaves := r.home == home && len(r.order) > 1 && r.memory.ServedAt.Before(since) && r.memory.Budget.Take(time.Now())
+	r.mu.Unlock()
+	if leaves {
+		r.fault(home)
 	}
-	return context.AfterFunc(r.atHome, f)
+	return leaves
+}
+
+// setPaths takes a home, and spares that are sound and in further sites: its present paths if it can. Each other connection closes once its calls have ended.
+func (r *route) setPaths(home *endpoint) {
+	was, paths := slices.Concat([]*endpoint{r.home}, r.spares), []*endpoint{home}
+	if r.wanted > 0 {
+		others := r.others(home)
+		slices.SortStableFunc(others, firstIf(func(e *endpoint) bool { return slices.Contains(was, e) && !isRecent(e.faultAt.Load()) }))
+		for len(paths) <= r.wanted && len(others) > 0 {
+			at := max(slices.IndexFunc(others, func(e *endpoint) bool { return r.addsSite(paths, e) }), 0)
+			paths, others = append(paths, others[at]), slices.Delete(others, at, at+1)
+		}
+	}
+	if slices.Equal(paths, was) {
+		return
+	}
+	for _, e := range paths {
+		e.use()
+	}
+	for _, e := range was {
+		if e != nil {
+			e.release()
+		}
+	}
+	if home != r.home {
+		r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
+	}
+	r.home, r.spares = home, paths[1:]
+	r.changed.Fire()
+	for run := range r.runs {
+		go run.look()
+	}
+}
+
+// addsSite reports whether a server is sound, and in another site than some paths. Where one site has most servers, only some hosts may take the others.
+func (r *route) addsSite(paths []*endpoint, e *endpoint) bool {
+	return !isRecent(e.faultAt.Load()) && !slices.ContainsFunc(paths, func(path *endpoint) bool { return r.members.placed.isNear(path, e) })
 }
 
 // demote makes an endpoint the last choice until the members change, and returns the first choice.

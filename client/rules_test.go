@@ -1,11 +1,10 @@
 package client
 
 import (
-	"math"
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -36,7 +35,7 @@ func claimInAShortElection(t *testing.T, hosts uint32, posts int32) {
 		c.signed.noteEpoch(new(pb.Epoch), hosts)
 		preferred[0].onClaim = answerAfter(election)
 		time.AfterFunc(election/5, func() { preferred[0].behind.Store(true) })
-		time.AfterFunc(election/5+probeAfter, func() { preferred[0].behind.Store(false) })
+		time.AfterFunc(election/5+time.Second, func() { preferred[0].behind.Store(false) })
 		if err := claim(t, c); err != nil || preferred[0].probes.Load() == 0 || total(mocks, claimsOf) != posts {
 			t.Errorf("after %d probes and %d posts: %v", preferred[0].probes.Load(), total(mocks, claimsOf), err)
 		}
@@ -59,7 +58,7 @@ func TestClientsOfADeadKeeperWaitForOneHandshake(t *testing.T) {
 func TestSilentKeeperIsPassedOverWhileOthersRefuse(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 3)
-		c, preferred := newClient(t, network, mocks, Options{Patience: hedge.LostEvery / 2})
+		c, preferred := newClient(t, network, mocks, Options{Patience: schedule.LostEvery / 2})
 		preferred[0].paused.Store(true)
 		preferred[1].cutOff.Store(true)
 		preferred[2].cutOff.Store(true)
@@ -81,21 +80,17 @@ func TestKeeperThatHoldsACallToItsLimitIsPassedOverToo(t *testing.T) {
 	})
 }
 
-func TestPausesStayShortAndEndWithAMove(t *testing.T) {
+func TestPausesStayShort(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)
 		for _, m := range mocks {
 			m.cutOff.Store(true)
 		}
-		start, pauses := time.Now(), 0
+		start := time.Now()
 		var last Attempt
 		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute, Observe: func(a Attempt) {
 			pause, outage := a.Start.Sub(last.End), last.End.Sub(start)
-			if last.Keeper != 0 && pause > 0 {
-				pauses++
-			}
-			grown := pause > 0 && float64(firstPause)*math.Pow(pauseGrowth, float64(pauses-1)) >= float64(moveEvery)
-			if last.Keeper != 0 && pause > firstPause+outage*2/3 || grown && pause < moveEvery {
+			if last.Keeper != 0 && pause > firstPause+outage*2/3 {
 				t.Errorf("a pause of %v came %v into the outage", pause, outage)
 			}
 			last = a

@@ -3,8 +3,10 @@ package client
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Shun keeps the client's calls from some keepers, in place of those named before, directly and through relays.
@@ -19,36 +21,36 @@ func (c *Client) Shun(keepers []uint64) {
 
 // Avoid has the client turn last, for a while, to keepers that the caller has found silent. Their word still counts. Relays make their own choice.
 func (c *Client) Avoid(keepers []uint64) {
-	isSilent := func(e *endpoint) bool { return slices.Contains(keepers, e.keeper()) }
-	for _, e := range c.cluster.members.Load().direct {
-		if isSilent(e) {
-			e.avoid()
-		}
+	silent := slices.DeleteFunc(slices.Clone(c.cluster.members.Load().direct), func(e *endpoint) bool { return !slices.Contains(keepers, e.id) })
+	for _, e := range silent {
+		e.avoid()
 	}
-	home := c.route.current()
-	if !isSilent(home) {
-		return
-	}
-	if others := slices.DeleteFunc(c.route.others(home), isSilent); len(others) > 0 {
-		c.route.move(home, others[0])
+	if choices := c.choices(true); slices.Contains(silent, choices[0]) && len(choices) > 1 && !slices.Contains(silent, choices[1]) {
+		c.route.move(choices[0], choices[1])
 	}
 }
 
-// Preferred returns the keepers in the order in which the client would turn to them. Through relays that is random.
-func (c *Client) Preferred() (keepers []uint64) {
-	home := c.route.current()
-	for _, e := range slices.Concat([]*endpoint{home}, c.route.others(home)) {
-		if !e.relay {
-			keepers = append(keepers, e.id)
-		}
+// without returns a client whose calls try each keeper but some, once. A relay of a host is asked by the second path, so that
+// one which hangs holds up only one of two questions. The connection to a keeper on which it is done is kept for the next time.
+func (c *Client) without(keepers []uint64) (_ *Client, done func()) {
+	others, choices := *c, c.choices(true)
+	if choices[0].relay && c.cluster.confirmation.forHost.Load() {
+		choices = c.route.keepSpare()
+		choices = choices[min(1, len(choices)-1):]
 	}
-	all := c.Keepers()
-	for _, i := range rand.Perm(len(all)) {
-		if !slices.Contains(keepers, all[i].GetId()) {
-			keepers = append(keepers, all[i].GetId())
+	first := choices[max(slices.IndexFunc(choices, func(e *endpoint) bool { return !slices.Contains(keepers, e.keeper()) }), 0)]
+	others.options.Patience = time.Nanosecond
+	others.route = newRoute(c.cluster, c.route.spread, keepers)
+	others.route.home = first
+	first.use()
+	c.route.locked(func() { others.route.memory.Pace = c.route.memory.Pace })
+	return &others, func() {
+		last := others.route.current()
+		if !last.relay {
+			last.kept.Do(last.use)
 		}
+		last.release()
 	}
-	return keepers
 }
 
 // withoutShunned returns the endpoints that the route may use. The caller holds the lock.
@@ -66,12 +68,25 @@ func (r *route) shunnedKeepers() []uint64 {
 	return r.shunned
 }
 
-// answerers returns the keepers that may answer an attempt's question, in random order.
+// answerers returns the keepers that may answer an attempt's question, in random order. Those come last in whose sites the call has asked one.
 func (a *attempt) answerers() []*pb.Keeper {
 	only, shunned := max(a.endpoint.keeper(), a.client.named), a.client.route.shunnedKeepers()
 	keepers := slices.DeleteFunc(slices.Clone(a.client.Keepers()), func(k *pb.Keeper) bool {
 		return only != 0 && k.GetId() != only || only == 0 && slices.Contains(shunned, k.GetId())
 	})
 	rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
+	a.run.mu.Lock()
+	defer a.run.mu.Unlock()
+	asked, sites := a.run.askedKeepers, a.client.cluster.members.Load().sites
+	slices.SortStableFunc(keepers, firstIf(func(k *pb.Keeper) bool {
+		site := protocol.SiteOfKeeper(sites, k.GetId())
+		return !slices.ContainsFunc(asked, func(id uint64) bool { return id == k.GetId() || site != "" && site == protocol.SiteOfKeeper(sites, id) })
+	}))
 	return keepers
+}
+
+func (r *run) noteAsked(keeper uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.askedKeepers = append(r.askedKeepers, keeper)
 }

@@ -13,7 +13,7 @@ func TestAClientThatShunsAKeeperStillHedges(t *testing.T) {
 		c, preferred := newClient(t, network, mocks, Options{})
 		must[*pb.PostClaimResponse](t)(c.PostClaim(t.Context(), new(pb.PostClaimRequest)))
 		c.Shun([]uint64{preferred[0].id})
-		must[*pb.PostClaimResponse](t)(c.PostClaim(Urgently(t.Context()), new(pb.PostClaimRequest)))
+		must[*pb.PostClaimResponse](t)(c.PostClaim(t.Context(), new(pb.PostClaimRequest)))
 		preferred[1].paused.Store(true)
 		start := time.Now()
 		if err := claim(t, c); err != nil || time.Since(start) > silenceLimit/2 {
@@ -21,7 +21,7 @@ func TestAClientThatShunsAKeeperStillHedges(t *testing.T) {
 		}
 		time.Sleep(2 * returnAfter)
 		for range 2 {
-			must[*pb.PostClaimResponse](t)(c.PostClaim(Urgently(t.Context()), new(pb.PostClaimRequest)))
+			must[*pb.PostClaimResponse](t)(c.PostClaim(t.Context(), new(pb.PostClaimRequest)))
 			time.Sleep(time.Minute)
 		}
 		if claims := preferred[0].claims.Load(); claims != 1 {

@@ -9,7 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/envelope"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -71,26 +71,34 @@ func (s *signedState) patience() time.Duration {
 	if s.epoch.GetSealedAt() != 0 {
 		phaseMs = params.GetValidationMs()
 	}
-	return min(max(time.Duration(phaseMs/patienceParts)*time.Millisecond, hedge.LongestQuiet), hedge.Limit)
+	return min(max(time.Duration(phaseMs/patienceParts)*time.Millisecond, schedule.LongestQuiet), schedule.Limit)
 }
 
-// terms returns how long servers may take over a request.
-func (s *signedState) terms(request proto.Message, past history) hedge.Terms {
-	patience := s.patience()
+func (s *signedState) hosts() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := hedge.NewTerms(past.pace, hedge.Crowd{Hosts: int(s.crowd), Servers: max(past.servers, 1)}, proto.Size(request), patience)
-	t.Moved, t.Left = past.moved, s.timeLeft(request)
-	if !past.pace.Known && s.epoch == nil {
-		t.Cold = past.slowdown * hedge.LongestQuiet
-	} else if past.stranded {
-		t.Cold = min(hedge.AllDials(int(s.crowd)), hedge.Limit/2)
+	return int(s.crowd)
+}
+
+// terms returns what the schedule is to know of a request.
+func (c *Client) terms(request proto.Message) schedule.Terms {
+	s := c.signed
+	t := schedule.Terms{
+		Servers: len(c.cluster.members.Load().endpoints), Slowdown: c.cluster.slowdown(), Streamed: c.route.streamed.Load(),
+		Bytes: proto.Size(request), Patience: c.options.Patience, Queue: s.patience(),
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.Hosts, t.New, t.Left = int(s.crowd), s.epoch == nil, s.timeLeft(request)
 	switch request.(type) {
 	case *pb.PostOpeningRequest, *pb.PostBallotRequest:
 		// Hosts that leave an honest queue join another at its end. But an opening must have time to make the midpoint elsewhere.
 		toMidpoint := time.Duration(s.epoch.GetParams().GetValidationMs()/2) * time.Millisecond
-		t.Patience = max(t.Patience, min(time.Duration(s.crowd)*hedge.QueueAnOpening, toMidpoint/2, envelope.LongestQueue))
+		t.Queue = max(t.Queue, min(time.Duration(s.crowd)*schedule.QueueAnOpening, toMidpoint/2, envelope.LongestQueue))
+	case *pb.StreamFactsRequest:
+		t.FixedWait = true
+	case *pb.GetModuleRequest:
+		t.Single = true // no part can be checked by itself, so the quickest liar would win
 	}
 	return t
 }

@@ -7,46 +7,36 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// placement has the site that the operator states for each server. One that it lacks is taken to stand alone.
-type placement map[*endpoint]string
+// placement sorts the servers into a ring, by the site that the operator states for each. One without a site is taken to stand alone.
+type placement struct {
+	at map[*endpoint]int
+	// width is the size of the largest site, or half of the ring if that is less.
+	width int
+}
 
 func (m *members) place() {
-	m.placed = placement{}
-	for _, e := range m.endpoints {
-		site := protocol.SiteOfKeeper(m.sites, e.id)
+	siteOf := func(e *endpoint) string {
 		if e.relay {
-			site = protocol.SiteOfRelay(m.sites, e.id)
+			return protocol.SiteOfRelay(m.sites, e.id)
 		}
-		if site != "" {
-			m.placed[e] = site
+		return protocol.SiteOfKeeper(m.sites, e.id)
+	}
+	ring := slices.Clone(m.endpoints)
+	slices.SortFunc(ring, func(a, b *endpoint) int { return cmp.Or(cmp.Compare(siteOf(a), siteOf(b)), cmp.Compare(a.id, b.id)) })
+	sizes := map[string]int{}
+	m.placed = placement{at: map[*endpoint]int{}}
+	for at, e := range ring {
+		m.placed.at[e] = at
+		if site := siteOf(e); site != "" {
+			sizes[site]++
+			m.placed.width = min(max(m.placed.width, sizes[site]), len(ring)/2)
 		}
 	}
 }
 
-// distantFrom returns an order for the others in which those come first that are too far from home to share its site. Sorted
-// by site into a ring, each server is distant from equally many. So loads stay even, and a small site is not overrun by a large one's hosts.
-func (p placement) distantFrom(home *endpoint, others []*endpoint) func(a, b *endpoint) int {
-	ring := append(slices.Clone(others), home)
-	slices.SortFunc(ring, func(a, b *endpoint) int { return cmp.Or(cmp.Compare(p[a], p[b]), cmp.Compare(a.id, b.id)) })
-	sizes, largest := map[string]int{}, 0
-	for _, site := range p {
-		sizes[site]++
-		largest = max(largest, sizes[site])
-	}
-	near, at := map[*endpoint]int{}, slices.Index(ring, home)+len(ring)
-	for step := 1; step < min(largest, len(ring)/2); step++ {
-		near[ring[(at+step)%len(ring)]], near[ring[(at-step)%len(ring)]] = 1, 1
-	}
-	return func(a, b *endpoint) int { return near[a] - near[b] }
-}
-
-// oneOfEachSite returns the first of some endpoints in each site, in their order.
-func (p placement) oneOfEachSite(endpoints []*endpoint) (first []*endpoint) {
-	seen := map[string]bool{}
-	for _, e := range endpoints {
-		if site, stated := p[e]; !stated || !seen[site] {
-			seen[site], first = true, append(first, e)
-		}
-	}
-	return first
+// isNear reports whether two servers are close enough in the ring to share a site. Each is near
+// equally many. So loads stay even, and a small site is not overrun by a large one's hosts.
+func (p placement) isNear(a, b *endpoint) bool {
+	apart := max(p.at[a]-p.at[b], p.at[b]-p.at[a])
+	return min(apart, len(p.at)-apart) < p.width
 }

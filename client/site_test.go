@@ -29,13 +29,12 @@ func sitedRelays(relays ...int) *pb.RelayList {
 func clusterOf(list *pb.RelayList) *cluster { return newCluster(&pb.Network{Relays: list}, Options{}) }
 
 // choosePaths returns the share of hosts whose paths all end in one of some sites, and the largest share that has one to a server.
-func choosePaths(c *cluster, sites *pb.Sites, hosts int) (inOneSite, atOneServer float64) {
+func choosePaths(c *cluster, sites *pb.Sites) (inOneSite, atOneServer float64) {
 	const sample = 400
 	load := map[*endpoint]float64{}
 	for i := range sample {
-		r, used := &route{cluster: c, spread: fmt.Append(nil, i)}, map[string]bool{}
-		r.paths.renew(r, hosts)
-		for _, e := range append(r.paths.standbys(r), r.home) {
+		r, used := newRoute(c, fmt.Append(nil, i), nil), map[string]bool{}
+		for _, e := range r.keepSpare() {
 			used[protocol.SiteOfRelay(sites, e.id)+protocol.SiteOfKeeper(sites, e.id)] = true
 			load[e] += 1.0 / sample
 			atOneServer = max(atOneServer, load[e])
@@ -49,20 +48,19 @@ func choosePaths(c *cluster, sites *pb.Sites, hosts int) (inOneSite, atOneServer
 
 func TestAHostsPathsEndInSeveralSitesWhateverTheNames(t *testing.T) {
 	for _, c := range []struct {
-		hosts  int
 		relays []int
 		// most is the largest share of hosts that one relay may get.
 		most float64
 	}{
-		{25, []int{3, 3, 3}, 0.45},
-		{12_000, []int{2, 2, 2}, 0.45},
-		{12_000, []int{4, 4}, 0.45},
-		{100_000, []int{30, 30, 30}, 0.08},
-		{100_000, []int{10, 10, 10}, 0.11},
-		{100_000, []int{15, 15}, 0.11},
+		{[]int{3, 3, 3}, 0.45},
+		{[]int{2, 2, 2}, 0.45},
+		{[]int{4, 4}, 0.45},
+		{[]int{30, 30, 30}, 0.08},
+		{[]int{10, 10, 10}, 0.11},
+		{[]int{15, 15}, 0.11},
 	} {
 		list := sitedRelays(c.relays...)
-		if inOneSite, atOneRelay := choosePaths(clusterOf(list), list.GetSites(), c.hosts); inOneSite > 0 || atOneRelay > c.most {
+		if inOneSite, atOneRelay := choosePaths(clusterOf(list), list.GetSites()); inOneSite > 0 || atOneRelay > c.most {
 			t.Errorf("with %+v, %.3f have all their paths in one site, and one relay has %.3f", c, inOneSite, atOneRelay)
 		}
 	}
@@ -74,7 +72,7 @@ func TestPathsToKeepersEndInSeveralSites(t *testing.T) {
 		network.Relays.Sites.Sites = append(network.Relays.Sites.Sites, &pb.Site{Name: fmt.Sprint(id), Keepers: []uint64{id, id + 3}})
 		network.Keepers = append(network.Keepers, &pb.Keeper{Id: id}, &pb.Keeper{Id: id + 3})
 	}
-	if inOneSite, _ := choosePaths(newCluster(network, Options{}), network.GetRelays().GetSites(), 12_000); inOneSite > 0 {
+	if inOneSite, _ := choosePaths(newCluster(network, Options{}), network.GetRelays().GetSites()); inOneSite > 0 {
 		t.Errorf("%.3f have all their paths in one site", inOneSite)
 	}
 }
@@ -82,7 +80,7 @@ func TestPathsToKeepersEndInSeveralSites(t *testing.T) {
 func TestTheLoneRelayOfASiteIsNotOverrun(t *testing.T) {
 	const hosts = 50_000
 	list := sitedRelays(29, 1)
-	if _, atOneRelay := choosePaths(clusterOf(list), list.GetSites(), hosts); atOneRelay*hosts > 10_000 {
+	if _, atOneRelay := choosePaths(clusterOf(list), list.GetSites()); atOneRelay*hosts > 10_000 {
 		t.Errorf("one relay gets %.0f connections", atOneRelay*hosts)
 	}
 }
@@ -93,7 +91,7 @@ func TestAListThatIsStrippedOfItsSitesLeavesTheLastOnes(t *testing.T) {
 	c.follow(func(old *members) *members {
 		return c.membersOf(old.roster, &pb.RelayList{Generation: 2, Relays: list.GetRelays()}, old)
 	})
-	if inOneSite, _ := choosePaths(c, list.GetSites(), 12_000); inOneSite > 0 {
+	if inOneSite, _ := choosePaths(c, list.GetSites()); inOneSite > 0 {
 		t.Errorf("%.3f have all their paths in one site", inOneSite)
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/wire/envelope"
-	"kestrelgrid.example/assay/internal/wire/speakers"
 )
 
 // plainCaller returns a caller that sends to its context's endpoint, and reads answers of up to limit bytes.
@@ -21,14 +20,9 @@ func plainCaller(limit int) envelope.Caller {
 		case err != nil:
 			return err
 		case framed == nil:
-			err = callByConnect(ctx, procedure, request, response, limit)
-		default:
-			err = framed.Call(ctx, procedure, request, response, int64(limit))
+			return callByConnect(ctx, procedure, request, response, limit)
 		}
-		if err == nil || !Retryable(refusalOf(err)) {
-			speakers.Note(ctx, endpointOf(ctx).keeper())
-		}
-		return err
+		return framed.Call(ctx, procedure, request, response, int64(limit))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -53,7 +54,7 @@ func TestAKeeperThatIsGoneCostsFewDialsAndNoWait(t *testing.T) {
 		}
 		c, _ := newClient(t, network, mocks, Options{})
 		start := time.Now()
-		if err := claim(t, c.Via(1)); !errors.Is(err, errKeeperGone) || total(mocks, dialsOf) > 1+mostOtherRelays || time.Since(start) > 0 {
+		if err := claim(t, c.Via(1)); !errors.Is(err, errKeeperGone) || total(mocks, dialsOf) > schedule.MostDenials || time.Since(start) > 0 {
 			t.Errorf("after %d dials and %v of virtual time: %v", total(mocks, dialsOf), time.Since(start), err)
 		}
 	})
@@ -72,7 +73,7 @@ func TestARelayCannotHoldAnOpeningByDenyingOneKeeperAfterAnother(t *testing.T) {
 			return true
 		}
 		// A mock signs as one keeper only, so the call itself need not succeed.
-		ctx, cancel := context.WithTimeout(t.Context(), silenceLimit+probeAfter)
+		ctx, cancel := context.WithTimeout(t.Context(), silenceLimit+time.Second)
 		defer cancel()
 		if _, err := c.PostOpening(ctx, new(pb.PostOpeningRequest)); preferred[1].claims.Load() == 0 {
 			t.Errorf("the opening has not reached the next relay: %v", err)

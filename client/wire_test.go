@@ -34,6 +34,8 @@ type wire struct {
 	dials, connections, live atomic.Int32
 	// handshake is how long a new connection takes to carry its first bytes.
 	handshake time.Duration
+	// queues has it say meanwhile, as a real server does, that the handshake is in its queue.
+	queues bool
 	// bytesPerSecond limits what the mock sends, unless it is 0.
 	bytesPerSecond int
 	// cut loses every packet. A connection that has lost one stays silent, as when a router
@@ -88,8 +90,20 @@ func (w *wire) dial(ctx context.Context) (net.Conn, error) {
 		w.carry(number, nearEnd, farEnd, w.handshake, 0)
 		w.live.Add(-1)
 	}()
+	if w.queues {
+		go w.sendNotices(nearEnd)
+	}
 	go w.carry(number, farEnd, nearEnd, 0, w.bytesPerSecond)
 	return near, nil
+}
+
+// sendNotices sends the TLS warnings of package listen, at its gaps.
+func (w *wire) sendNotices(to net.Conn) {
+	start := time.Now()
+	for at := 100 * time.Millisecond; at < w.handshake; at *= 2 {
+		time.Sleep(at - time.Since(start))
+		_, _ = to.Write([]byte{21, 3, 3, 0, 2, 1, 90})
+	}
 }
 
 // carry copies one direction, with a buffer so large that no sender waits.

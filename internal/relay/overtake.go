@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/wire/envelope"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -15,7 +15,7 @@ import (
 // left the relay, while other keepers stood idle. So a relay compares keepers.
 const (
 	// A batch is overtaken once it has had no answer for a delay, and a majority
-	// of keepers have each answered a later one of its kind in a part in hedge.SlowFactor of its time.
+	// of keepers have each answered a later one of its kind in a part in schedule.SlowFactor of its time.
 	// That delay grows with the epoch's claims, up to longestDelay.
 	longestDelay = time.Second
 	// slowFor is how long its keeper then gets no batch that another can take.
@@ -72,7 +72,7 @@ func (r *Relay) overtaken(u *uplink, kind envelope.Kind, sentAt time.Time) bool 
 	keepers, delay, faster := *r.keepers.Load(), time.Since(sentAt), 0
 	for _, other := range keepers {
 		latest := other.latest[kind].Load()
-		if other != u && other.fit() && latest != nil && latest.sentAt.After(sentAt) && latest.took*hedge.SlowFactor < delay {
+		if other != u && other.fit() && latest != nil && latest.sentAt.After(sentAt) && latest.took*schedule.SlowFactor < delay {
 			faster++
 		}
 	}
@@ -81,7 +81,7 @@ func (r *Relay) overtaken(u *uplink, kind envelope.Kind, sentAt time.Time) bool 
 
 // delay is longer from the seal on, when openings make keepers busy, and are dear to send again.
 func (r *Relay) delay() time.Duration {
-	return min(hedge.LeastDelay+time.Duration(protocol.SealedClaims(r.state.Load().epoch.GetSeal()))*hedge.QueueAnOpening, longestDelay)
+	return min(schedule.LeastDelay+time.Duration(protocol.SealedClaims(r.state.Load().epoch.GetSeal()))*schedule.QueueAnOpening, longestDelay)
 }
 
 // passOverDeposed passes over the leader of an earlier term than one in which a keeper is ready. It may be cut off, and hold its calls.

@@ -12,7 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/envelope"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -46,7 +46,7 @@ func TestOnlyAKeeperThatAMajorityOvertakesLosesItsBatches(t *testing.T) {
 					_, answered, _ := l.compare(keepers[1+i])
 					time.AfterFunc(took, answered)
 				}
-				time.Sleep(hedge.LeastDelay - 2*quick)
+				time.Sleep(schedule.LeastDelay - 2*quick)
 				if batch.Err() != nil {
 					t.Error("it lost the batch too soon")
 				}
@@ -128,7 +128,7 @@ func TestFrozenKeepersLoseTheirCallsWhileTheOthersElect(t *testing.T) {
 			}
 			keepers[i].unready.Store(true)
 		}
-		time.Sleep(probeEvery + 2*hedge.LeastDelay)
+		time.Sleep(probeEvery + 2*schedule.LeastDelay)
 		for i, calls := range frozen {
 			if calls.Err() == nil || !r.passedOver(uplinks[i]) || r.leastBusy() == uplinks[i] {
 				t.Errorf("keeper %d still gets calls", i+1)

@@ -19,7 +19,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -214,7 +214,7 @@ func (u *uplink) hangUp() {
 func (r *Relay) compareProbe(ctx context.Context, u *uplink) {
 	sentAt, heard, delay := time.Now(), u.heard.Load(), r.delay()
 	if last := u.probed.Load(); last != nil && !u.slow() {
-		delay = max(delay, hedge.SlowFactor*last.took) // it may be far away
+		delay = max(delay, schedule.SlowFactor*last.took) // it may be far away
 	}
 	late := time.AfterFunc(delay, func() {
 		if u.heard.Load() == heard {
@@ -272,7 +272,7 @@ func (u *uplink) probe(ctx context.Context) (silent bool) {
 }
 
 // ranLate reports whether the relay has itself missed a time. It is then short of CPU, and a keeper's answer may lie unread.
-func ranLate(dueAt time.Time) bool { return time.Since(dueAt) > hedge.LeastDelay }
+func ranLate(dueAt time.Time) bool { return time.Since(dueAt) > schedule.LeastDelay }
 
 func (u *uplink) note(c condition) { u.known.Store(int32(c)) }
 

@@ -1,9 +1,10 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 )
 
 // spareFiles is what a process needs for its own files, and for the hosts that an uneven spread brings it.
@@ -19,22 +20,13 @@ func (s *Scenario) FitOpenFiles(limit int) (*Scenario, error) {
 	population := s.Populate()
 	connections := population.Processes()
 	if s.OwnConnections {
-		connections = population.Weighted()
+		connections = population.Weighted() * schedule.Paths(population.Weighted(), cmp.Or(s.Relays, s.Keepers))
 	}
 	room := max(limit-spareFiles, limit/2, 1)
 	serversFor := func(connections int) int { return (connections-1)/min(room, comfortable) + 1 }
-	advised, direct := serversFor(connections), connections
-	if s.OwnConnections && s.Keepers > 1 {
-		direct *= max(hedge.Paths(connections, s.Keepers), 2) // a host always checks with a second keeper
-	}
-	fitted := *s
-	if s.Relays == 0 && s.Keepers < serversFor(direct) {
+	advised, fitted := serversFor(connections), *s
+	if s.Relays == 0 && s.Keepers < advised {
 		fitted.Relays = advised + 1 // one may fail
-	}
-	if fitted.Relays == 0 {
-		connections = direct
-	} else if s.OwnConnections {
-		connections *= hedge.Paths(connections, fitted.Relays)
 	}
 	needed := (connections + room - 1) / room
 	var remedy string

@@ -107,7 +107,7 @@ func TestAFileSavedOnWindowsIsRead(t *testing.T) {
 }
 
 func TestKeepersHoldTwoConnectionsOfEachHost(t *testing.T) {
-	for hosts, relays := range map[int]int{25_000: 0, 25_001: 4} {
+	for hosts, relays := range map[int]int{25_000: 0, 25_001: 7} {
 		fitted, err := mustParse(t, fmt.Sprint("swarms = 24\n[hosts]\ncount = ", hosts)).FitOpenFiles(20_000)
 		if err != nil || fitted.Relays != relays {
 			t.Errorf("%d hosts get %+v, %v", hosts, fitted, err)
@@ -117,14 +117,14 @@ func TestKeepersHoldTwoConnectionsOfEachHost(t *testing.T) {
 
 func TestConnectionsThatKeepersCannotHoldGetRelaysOrAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"swarms = 24":                                          "with 11 relays",
-		"swarms = 24\nkeepers = 11":                            "with 11 relays",
-		"swarms = 24\nrelays = 5":                              "5 relays cannot hold them: set relays = 11",
-		"swarms = 24\nrelays = 6":                              "with 6 relays",
-		"swarms = 2":                                           "set swarms = 6",
-		"swarms = 2\nown_connections = false":                  "with 0 relays",
-		"swarms = 6\nnetwork = {loss = 0.1}":                   "the runner cannot",
-		"swarms = 6\nnetwork = {loss = 0.1, in_swarms = true}": "with 11 relays",
+		"swarms = 24":                                           "with 21 relays",
+		"swarms = 24\nkeepers = 11":                             "with 21 relays",
+		"swarms = 24\nrelays = 10":                              "10 relays cannot hold them: set relays = 21",
+		"swarms = 24\nrelays = 11":                              "with 11 relays",
+		"swarms = 2":                                            "set swarms = 11",
+		"swarms = 2\nown_connections = false":                   "with 0 relays",
+		"swarms = 11\nnetwork = {loss = 0.1}":                   "the runner cannot",
+		"swarms = 11\nnetwork = {loss = 0.1, in_swarms = true}": "with 21 relays",
 	} {
 		fitted, err := mustParse(t, text+"\n[hosts]\ncount = 100000").FitOpenFiles(20_000)
 		got := fmt.Sprint(err)

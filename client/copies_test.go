@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/testmode"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -89,7 +89,7 @@ func TestLostHedgesAreBoundedHoweverManyCallsAreLate(t *testing.T) {
 			must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest))) // so that the client expects prompt answers
 			must[any](t)(nil, claim(t, c))
 		}
-		if again := int(total(mocks, claimsOf)) - calls; again == 0 || again > hedge.MostLost+int(time.Since(start)/hedge.LostEvery) {
+		if again := int(total(mocks, claimsOf)) - calls; again == 0 || again > schedule.MostLost+int(time.Since(start)/schedule.LostEvery) {
 			t.Errorf("%d posts were sent again in %v", again, time.Since(start))
 		}
 	})
@@ -101,7 +101,7 @@ func TestAnAbandonedPostIsNotSentAgain(t *testing.T) {
 		c, preferred := newClient(t, network, mocks, Options{})
 		settle(t, c)
 		preferred[0].paused.Store(true)
-		_ = claimWithin(t, c, hedge.LeastDelay/2)
+		_ = claimWithin(t, c, schedule.LeastDelay/2)
 		time.Sleep(time.Second)
 		if total(mocks, claimsOf) > 0 || c.route.current().id != preferred[1].id {
 			t.Errorf("%d posts arrived, and the client is at keeper %d", total(mocks, claimsOf), c.route.current().id)
@@ -118,7 +118,7 @@ func TestAnUploadOnAFullLinkIsNotCopiedToAnOpenConnection(t *testing.T) {
 		must[*pb.GetStatusResponse](t)(c.At(preferred[1].id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
 		preferred[0].onClaim = answerAfter(5 * time.Second)
 		preferred[1].delay.Store(int64(2 * time.Second))
-		upload := &pb.PostClaimRequest{Claim: &pb.Claim{Signature: make([]byte, 20*hedge.Segment)}}
+		upload := &pb.PostClaimRequest{Claim: &pb.Claim{Signature: make([]byte, 20*schedule.Segment)}}
 		must[*pb.PostClaimResponse](t)(c.PostClaim(t.Context(), upload))
 		time.Sleep(silenceLimit)
 		if copies := preferred[1].claims.Load(); copies > 0 {
@@ -142,7 +142,7 @@ func TestALossyServerNeitherTrainsItsClientToWaitNorDrainsItsHedges(t *testing.T
 				preferred[1].onClaim, preferred[2].onClaim = answerAfter(commit), answerAfter(commit)
 				for _, took := range times {
 					preferred[0].delay.Store(int64(took))
-					if err := claimWithin(t, c, hedge.LeastDelay+2*commit); err != nil {
+					if err := claimWithin(t, c, schedule.LeastDelay+2*commit); err != nil {
 						t.Fatalf("when its first choice takes %v: %v", took, err)
 					}
 				}
@@ -173,7 +173,7 @@ func TestAHedgeTriesOpenConnectionsFirstAndWaitsForNoneThatHangs(t *testing.T) {
 		preferred[0].paused.Store(true)
 		preferred[3].paused.Store(true)
 		dials := total(mocks, dialsOf)
-		must[any](t)(nil, claimWithin(t, c, 3*hedge.LeastDelay))
+		must[any](t)(nil, claimWithin(t, c, 3*schedule.LeastDelay))
 		if dials = total(mocks, dialsOf) - dials; dials > 0 {
 			t.Errorf("it made %d dials", dials)
 		}
@@ -194,11 +194,11 @@ func TestACrowdGetsPastALostSiteSoonAfterAnElection(t *testing.T) {
 			m.delay.Store(0)
 		}
 		c.signed.noteEpoch(&pb.Epoch{Params: protocol.DefaultParams()}, 4000)
-		time.Sleep(hedge.MostLost * hedge.LostEvery)
+		time.Sleep(schedule.MostLost * schedule.LostEvery)
 		preferred[0].cutOff.Store(true)
 		preferred[1].cut.Store(true)
 		preferred[2].cut.Store(true)
-		must[any](t)(nil, claimWithin(t, c, 5*hedge.LeastDelay))
+		must[any](t)(nil, claimWithin(t, c, 5*schedule.LeastDelay))
 	})
 }
 
@@ -207,11 +207,11 @@ func TestAClientWithNoHedgeLeftStillLeavesAServerThatHangs(t *testing.T) {
 		network, mocks := startMocks(t, 3)
 		c, preferred := newClient(t, network, mocks, Options{})
 		settle(t, c)
-		for range hedge.MostLost {
-			c.route.hedges.Take(time.Now())
+		for range schedule.MostLost {
+			c.route.memory.Budget.Take(time.Now())
 		}
 		preferred[0].paused.Store(true)
-		must[any](t)(nil, claimWithin(t, c, 3*hedge.LeastDelay))
+		must[any](t)(nil, claimWithin(t, c, 3*schedule.LeastDelay))
 	})
 }
 
@@ -224,8 +224,8 @@ func TestACrowdGetsPastSeveralFrozenRelays(t *testing.T) {
 				c, preferred := newClient(t, network, mocks, Options{Patience: time.Hour})
 				must[any](t)(nil, claim(t, c))
 				c.signed.noteEpoch(&pb.Epoch{Params: protocol.DefaultParams()}, 100_000)
-				c.route.pace = hedge.Pace{}
-				c.route.noteAnswerTime(1500*time.Millisecond, true)
+				c.route.memory.Pace = schedule.Pace{}
+				c.route.memory.Pace.Note(1500*time.Millisecond, true)
 				for _, m := range preferred[:frozen] {
 					m.stuck.Store(1)
 					m.handshake = 10 * time.Minute
@@ -257,7 +257,7 @@ func TestACopyThatFindsNoRoomDuringAnElectionIsSoonRepeated(t *testing.T) {
 						return refuse(&pb.Refusal{Reason: pb.Reason_REASON_OVERLOADED, RetryAfterMs: 100})
 					}
 				}
-				must[any](t)(nil, claimWithin(t, c, 3*hedge.LeastDelay))
+				must[any](t)(nil, claimWithin(t, c, 3*schedule.LeastDelay))
 			})
 		})
 	}
@@ -271,7 +271,7 @@ func TestAClientThatHasJustMovedLeavesARefusalForAnOpenConnection(t *testing.T) 
 		must[*pb.GetStatusResponse](t)(c.At(preferred[3].id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
 		preferred[0].cutOff.Store(true)
 		preferred[1].cutOff.Store(true)
-		must[any](t)(nil, claimWithin(t, c, hedge.LeastDelay))
+		must[any](t)(nil, claimWithin(t, c, schedule.LeastDelay))
 	})
 }
 
@@ -288,19 +288,6 @@ func TestAnOpenConnectionDoesNotLeadACallBackToAKeeperThatRefusedIt(t *testing.T
 		}
 		if err := claim(t, c); err != nil || preferred[0].claims.Load() != 1 {
 			t.Errorf("the first keeper was asked %d times: %v", preferred[0].claims.Load(), err)
-		}
-	})
-}
-
-// Virtual time has no late timers, so the race is given one that was due when the process stopped.
-func TestAProcessThatWasStoppedHedgesSoonAfterItRunsAgain(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		for _, stopped := range []time.Duration{100 * time.Millisecond, time.Second, time.Hour} {
-			start := time.Now()
-			new(race).awaitEvent(start.Add(-stopped), nil)
-			if waited := time.Since(start); waited != hedge.LeastDelay {
-				t.Errorf("after a stop of %v it gave the server %v, want %v", stopped, waited, hedge.LeastDelay)
-			}
 		}
 	})
 }

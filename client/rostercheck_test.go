@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -48,7 +48,7 @@ func TestARemovedKeeperIsNotBelieved(t *testing.T) {
 	for _, size := range []struct {
 		keepers, removed int
 		delay            time.Duration
-	}{{2, 1, time.Second}, {3, 1, time.Second}, {5, 2, time.Second}, {3, 2, hedge.LeastDelay / 2}} {
+	}{{2, 1, time.Second}, {3, 1, time.Second}, {5, 2, time.Second}, {3, 2, schedule.LeastDelay / 2}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			virtual(t, func(t *testing.T) {
 				network, mocks := startMocks(t, size.keepers)
@@ -98,7 +98,7 @@ func TestAskingAllKeepersCostsOneDialEachAndLittleTime(t *testing.T) {
 		for range 20 {
 			must[any](t)(nil, claim(t, c))
 		}
-		if took := time.Since(start); took > hedge.LeastDelay {
+		if took := time.Since(start); took > schedule.LeastDelay {
 			t.Errorf("a paused keeper cost %v of virtual time", took)
 		}
 		time.Sleep(2 * silenceLimit)
@@ -117,7 +117,7 @@ func TestAHostAsksASecondKeeperWithNoSecondDial(t *testing.T) {
 		request := &pb.WatchRequest{Host: make([]byte, 32)}
 		must[*pb.WatchResponse](t)(c.Watch(t.Context(), request))
 		time.Sleep(2 * time.Second)
-		must[*pb.WatchResponse](t)(c.Via(c.Preferred()[1]).Watch(t.Context(), request))
+		must[*pb.WatchResponse](t)(c.Via(c.choices(true)[1].id).Watch(t.Context(), request))
 		time.Sleep(2 * silenceLimit)
 		for i, m := range preferred {
 			if dials, open := m.dials.Load(), m.live.Load(); dials != 1 || (open > 0) != (i < 2) {

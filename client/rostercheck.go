@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/retry"
-	"kestrelgrid.example/assay/internal/wire/hedge"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -39,7 +39,7 @@ type confirmation struct {
 // confirmRoster returns once the other keepers have had their chance to show a later roster.
 func (c *Client) confirmRoster(ctx context.Context) error {
 	now, checks := c.cluster.members.Load(), &c.cluster.confirmation
-	if c.only != 0 || c.named != 0 || now.relayed() || len(now.direct) == 1 {
+	if c.namesKeeper() || c.pinned != nil || now.relayed() || len(now.direct) == 1 {
 		return nil
 	}
 	checks.first.Do(func() {
@@ -87,16 +87,11 @@ func (c *Client) leaveSilent(ctx context.Context) {
 	c.Avoid(silent)
 }
 
-// keepConnections has the connection to the client's home outlast askAll. For a while, so do those that a host would dial again at once.
+// keepConnections has the connections of the client's paths outlast askAll.
 func (c *Client) keepConnections() {
-	others := c.route.others(c.route.current())
-	if !c.cluster.confirmation.forHost.Load() {
-		return
-	}
-	standbys := hedge.Paths(1, 1+len(others)) - 1
-	for _, e := range others[:standbys] {
-		e.use()
-		time.AfterFunc(silenceLimit, e.release)
+	c.route.current()
+	if c.cluster.confirmation.forHost.Load() {
+		c.route.keepSpare()
 	}
 }
 
@@ -125,7 +120,7 @@ func (checks *confirmation) askAll(keepers []*endpoint) {
 			}
 			answered = append(answered, e)
 			if len(answered) == protocol.Majority(len(keepers)) {
-				limit.Reset(hedge.LeastDelay)
+				limit.Reset(schedule.LeastDelay)
 			}
 		case <-limit.C:
 			return

@@ -1,0 +1,196 @@
+package client
+
+import (
+	"context"
+	"crypto/ecdh"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// hostOfRelays returns a client of three relays, among some hosts, whose paths are connected as by a host's streams.
+func hostOfRelays(t *testing.T, hosts int) (c *Client, relays []*mock) {
+	network, mocks := startRelays(t, 3)
+	c, relays = newClient(t, network, mocks, Options{})
+	must[any](t)(nil, claim(t, c))
+	sealIn(c, time.Minute, hosts)
+	connectPaths(t, c)
+	return c, relays
+}
+
+func connectPaths(t *testing.T, c *Client) []*endpoint {
+	paths, _ := c.paths()
+	for _, e := range paths {
+		must[any](t)(nil, e.probe(time.Second))
+	}
+	return paths
+}
+
+func timeClosingClaim(t *testing.T, c *Client) time.Duration {
+	start := time.Now()
+	must[*pb.PostClaimResponse](t)(c.PostClaim(t.Context(), &pb.PostClaimRequest{Closing: true}))
+	return time.Since(start)
+}
+
+func TestARelayThatHangsHoldsNoClosingClaimBack(t *testing.T) {
+	for hosts, paths := range map[int]int32{25: 3, 8000: 3, 8001: 2, 100_000: 2} {
+		t.Run(fmt.Sprint(hosts), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				c, relays := hostOfRelays(t, hosts)
+				for _, m := range relays[:paths-1] {
+					m.paused.Store(true)
+				}
+				if took, dials := timeClosingClaim(t, c), total(relays, dialsOf); took != 0 || dials != paths {
+					t.Errorf("the claim took %v, after %d dials", took, dials)
+				}
+			})
+		})
+	}
+}
+
+func TestANoteGoesOnceByEachPathAndWaitsForNoneThatHangs(t *testing.T) {
+	for hung := range 2 {
+		t.Run(fmt.Sprint(hung), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				c, relays := hostOfRelays(t, 12_000)
+				relays[hung].paused.Store(true)
+				start := time.Now()
+				must[*pb.PostNoteResponse](t)(c.PostNote(t.Context(), new(pb.PostNoteRequest)))
+				took := time.Since(start)
+				time.Sleep(time.Minute)
+				notes := total(relays, func(m *mock) *atomic.Int32 { return &m.notes })
+				if dials := total(relays, dialsOf); took != 0 || notes != 1 || dials != 2 {
+					t.Errorf("it took %v, and the relays got %d notes, after %d dials", took, notes, dials)
+				}
+			})
+		})
+	}
+}
+
+func TestASecondPathThatFailsIsReplaced(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := hostOfRelays(t, 12_000)
+		paths, changed := c.paths()
+		relays[1].stop()
+		c.route.fault(paths[1])
+		<-changed
+		connectPaths(t, c)
+		relays[0].paused.Store(true)
+		if took := timeClosingClaim(t, c); took != 0 {
+			t.Errorf("the claim took %v", took)
+		}
+	})
+}
+
+func TestAHomeThatWasBeatenStaysAPath(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := hostOfRelays(t, 12_000)
+		relays[0].paused.Store(true)
+		must[any](t)(nil, claim(t, c))
+		relays[0].paused.Store(false)
+		time.Sleep(time.Second)
+		relays[1].paused.Store(true)
+		if took, dials := timeClosingClaim(t, c), total(relays, dialsOf); took != 0 || dials != 2 {
+			t.Errorf("the claim took %v, after %d dials", took, dials)
+		}
+	})
+}
+
+// A crowd's closing posts must not wait for a crowd's handshakes.
+func TestAClosingClaimDialsNoSecondPath(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startRelays(t, 3)
+		c, _ := newClient(t, network, mocks, Options{})
+		c.paths()
+		timeClosingClaim(t, c)
+		if time.Sleep(time.Minute); total(mocks, dialsOf) != 1 {
+			t.Errorf("it made %d dials", total(mocks, dialsOf))
+		}
+	})
+}
+
+func TestAFalseAcknowledgementStopsNoCopyOfAClosingClaim(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := hostOfRelays(t, 100)
+		relays[1].delay.Store(int64(50 * time.Millisecond))
+		ctx, cancel := context.WithCancel(t.Context())
+		must[*pb.PostClaimResponse](t)(c.PostClaim(ctx, &pb.PostClaimRequest{Closing: true}))
+		cancel()
+		time.Sleep(time.Second)
+		if copies := relays[1].claims.Load(); copies != 1 {
+			t.Errorf("the second path got %d copies", copies)
+		}
+	})
+}
+
+// The relay answers pings, so among 100,000 hosts it could keep the post for half a minute.
+func TestAPostGoesByTheOtherPathAsSoonAsItsStreamFallsBehind(t *testing.T) {
+	const behindAfter = 3 * time.Second
+	virtual(t, func(t *testing.T) {
+		c, relays := hostOfRelays(t, 100_000)
+		relays[0].onClaim = dropCall
+		home := c.route.current()
+		time.AfterFunc(behindAfter, func() { c.route.fault(home) })
+		start := time.Now()
+		if err := claim(t, c); err != nil || time.Since(start) != behindAfter || relays[1].claims.Load() != 1 {
+			t.Errorf("after %v the second path has %d copies: %v", time.Since(start), relays[1].claims.Load(), err)
+		}
+		if paths, _ := c.paths(); slices.Contains(paths, home) || len(paths) != 2 {
+			t.Error("the path was not replaced")
+		}
+	})
+}
+
+// docs/limits.md states this bound too.
+func TestTheLongestWaitOfAPostAtARelayThatAnswersPingsAndDropsIt(t *testing.T) {
+	for hosts, longest := range map[int]time.Duration{25: 251 * time.Millisecond, 4000: 8 * time.Second, 100_000: 30 * time.Second} {
+		for _, left := range []time.Duration{6 * time.Second, 5 * time.Minute} {
+			t.Run(fmt.Sprint(hosts, left), func(t *testing.T) {
+				virtual(t, func(t *testing.T) {
+					c, relays := hostOfRelays(t, hosts)
+					sealIn(c, left, hosts)
+					relays[0].onClaim = dropCall
+					must[any](t)(nil, claimWithin(t, c, min(longest, left/2)+time.Millisecond))
+				})
+			})
+		}
+	}
+}
+
+func TestACopyOfAnOpeningIsSealedToAKeeperOfAnotherSite(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startRelays(t, 6)
+		sites := new(pb.Sites)
+		for id := uint64(1); id <= 2; id++ {
+			sites.Sites = append(sites.Sites, &pb.Site{Name: fmt.Sprint(id), Keepers: []uint64{id, id + 2, id + 4}})
+		}
+		network.Relays.Sites = sites
+		for _, keeper := range network.GetKeepers() {
+			key := must[*ecdh.PrivateKey](t)(ecdh.X25519().GenerateKey(rand.Reader))
+			keeper.Identity = append(make([]byte, 32), key.PublicKey().Bytes()...)
+		}
+		asked := make(chan uint64, len(mocks))
+		for _, m := range mocks {
+			m.onQuestion = func(ctx context.Context, q *pb.Question) {
+				asked <- q.GetKeeper()
+				<-ctx.Done()
+			}
+		}
+		for range 10 {
+			c, _ := newClient(t, network, mocks, Options{})
+			c.route.memory.Pace.Note(0, false)
+			ctx, cancel := context.WithCancel(t.Context())
+			go func() { _, _ = c.PostOpening(ctx, new(pb.PostOpeningRequest)) }()
+			if first, second := <-asked, <-asked; protocol.SiteOfKeeper(sites, first) == protocol.SiteOfKeeper(sites, second) {
+				t.Errorf("it went to keepers %d and %d", first, second)
+			}
+			cancel()
+		}
+	})
+}

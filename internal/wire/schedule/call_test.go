@@ -1,0 +1,218 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
+)
+
+// fault is how a server of a random case fails.
+type fault int
+
+const (
+	sound fault = iota
+	down
+	frozen
+	refusing
+	// The longest wait of a post is promised only among the faults above.
+	full
+	dropping
+	faults
+)
+
+// randomCase is one call among random servers.
+type randomCase struct {
+	*caller
+	faultOf []fault
+	tokens  int
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func newRandomCase(seed uint64) *randomCase {
+	random, memory := rand.New(rand.NewPCG(seed, 0)), new(Memory)
+	terms := Terms{
+		Hosts: pick(random, 0, 25, 4000, 100_000), Servers: pick(random, 1, 2, 3, 6, 9, 30), Slowdown: 1, Bytes: pick(random, 100, 100, 20_000),
+		Left: pick(random, 0, 4*time.Second, time.Minute), Patience: pick(random, time.Second, 10*time.Second, time.Minute),
+		Queue: pick(random, LongestQuiet, Limit), Streamed: random.IntN(2) == 0,
+	}
+	terms.Single = terms.Left == 0 && random.IntN(4) == 0
+	r := &randomCase{caller: &caller{world: newWorld(), chance: rand.New(rand.NewPCG(seed, 1))}, tokens: random.IntN(MostLost + 1)}
+	memory.Pace.Note(0, false)
+	for range MostLost - r.tokens {
+		memory.Budget.Take(dawn)
+	}
+	worst, lucky := pick(random, full, faults), random.IntN(terms.Servers+1)
+	for id := range terms.Servers {
+		f := fault(random.IntN(int(worst)))
+		if f = max(f, down); id == lucky {
+			f = sound
+		}
+		r.faultOf = append(r.faultOf, f)
+		l := &link{server: randomServer(random, f), Server: Server[int]{ID: id, Connected: random.IntN(3) == 0}}
+		l.dead = l.Connected && (f == down || random.IntN(2) == 0)
+		r.links = append(r.links, l)
+	}
+	r.call = NewCall[int](dawn, terms, memory)
+	return r
+}
+
+func randomServer(random *rand.Rand, f fault) *server {
+	pause := pick(random, 0, 100*time.Millisecond, time.Second, Limit)
+	// No two events fall on one moment, since their order would be the world's choice.
+	s := &server{trip: time.Millisecond + time.Duration(random.IntN(1e6)), down: f == down, frozen: f == frozen}
+	s.serve = func(reply func(Kind, time.Duration), _ func() bool) {
+		if kind, replies := map[fault]Kind{sound: Answered, refusing: Refused, full: Overloaded}[f]; replies {
+			reply(kind, pause)
+		}
+	}
+	return s
+}
+
+func (r *randomCase) run() {
+	r.tell(Event[int]{})
+	r.play(time.Hour)
+}
+
+func sweep(t *testing.T, check func(seed uint64, r *randomCase) (problem string)) {
+	for seed := range uint64(testmode.Pick(200, 3000)) {
+		r := newRandomCase(seed)
+		r.run()
+		if problem := check(seed, r); problem != "" {
+			t.Fatalf("seed %d: %s\n%+v, faults %v:%v", seed, problem, r.call.Terms, r.faultOf, r.log[:min(len(r.log), 150)])
+		}
+	}
+}
+
+// The naive client needs no Step.Until: it asks again all the time. If that changed anything, some wait would be too long.
+func TestAClientThatAsksAllTheTimeTakesTheSameSteps(t *testing.T) {
+	sweep(t, func(seed uint64, r *randomCase) string {
+		naive := newRandomCase(seed)
+		var ask func()
+		ask = func() {
+			if naive.tell(Event[int]{}); naive.end == Wait {
+				naive.after(7*time.Millisecond+naive.now.Sub(dawn)/16+1, ask)
+			}
+		}
+		ask()
+		naive.play(time.Hour)
+		for i, step := range r.log {
+			if i == len(naive.log) || naive.log[i] != step {
+				r.log = slices.Concat(r.log[max(i-20, 0):i+1], naive.log[i:min(i+1, len(naive.log))])
+				return "the last of these steps is the naive client's, in place of the one before"
+			}
+		}
+		return ""
+	})
+}
+
+// The naive model of a call: it is answered if a server is sound, and otherwise fails. docs/limits.md states the longest wait.
+func TestAPostFindsTheSoundServerInTimeAndEveryCallEnds(t *testing.T) {
+	sweep(t, func(_ uint64, r *randomCase) string {
+		terms, hasSound := r.call.Terms, slices.Contains(r.faultOf, sound)
+		longest := terms.Left*3/4 + time.Second + time.Duration(terms.Servers)*time.Second/2 + time.Duration(terms.Hosts)*100*time.Microsecond
+		isPromised := hasSound && terms.Left > 0 && slices.Max(r.faultOf) < full
+		switch {
+		case r.end == Wait:
+			return "the call has not ended in an hour"
+		case r.end == Finish && r.faultOf[r.log[len(r.log)-1].server] != sound:
+			return "it has taken an answer that nobody gave"
+		case isPromised && (r.end != Finish || r.endedAt.Sub(dawn) > longest):
+			return "the post had no answer within " + longest.String()
+		case r.end == Fail && r.endedAt.Sub(dawn) < terms.Patience:
+			return "it has failed before its patience was over"
+		}
+		return ""
+	})
+}
+
+// The naive model of the repeats: a tally of who has the request, and who has asked for a pause.
+func TestRepeatsKeepToTheirPausesAndNeverMeet(t *testing.T) {
+	sweep(t, func(_ uint64, r *randomCase) string {
+		has, notBefore := map[int]bool{}, map[int]time.Duration{}
+		for _, l := range r.log {
+			switch {
+			case l.kind == Look && l.do == Send:
+				if has[l.server] || r.call.Single && len(has) > 0 {
+					return "the request is at one place too many"
+				}
+				if r.call.Left == 0 && l.at < notBefore[l.server] {
+					return "a server is asked again before its pause is over"
+				}
+				has[l.server] = true
+			case l.kind != Look || l.do == Drop:
+				delete(has, l.server)
+				notBefore[l.server] = l.at + l.pause
+			}
+		}
+		return ""
+	})
+}
+
+func promptServer(trip time.Duration) *server {
+	return &server{trip: trip, serve: func(reply func(Kind, time.Duration), _ func() bool) { reply(Answered, 0) }}
+}
+
+func newCaller(w *world, terms Terms, memory *Memory, servers ...*server) *caller {
+	terms.Servers, terms.Slowdown = len(servers), 1
+	c := &caller{world: w, call: NewCall[int](w.now, terms, memory), chance: rand.New(rand.NewPCG(uint64(w.count), 2))}
+	for id, s := range servers {
+		c.links = append(c.links, &link{server: s, Server: Server[int]{ID: id, Connected: id < 2}})
+	}
+	return c
+}
+
+func TestAPromptAnswerTakesOneSend(t *testing.T) {
+	c := newCaller(newWorld(), Terms{Queue: Limit}, new(Memory), promptServer(100*time.Millisecond), promptServer(0))
+	c.tell(Event[int]{})
+	if c.play(time.Hour); len(c.log) != 3 || c.end != Finish {
+		t.Error(c.log)
+	}
+}
+
+// Every server answers pings and keeps the request, so only the budget bounds the copies.
+func TestCopiesAtServersThatShowLifeKeepToTheBudget(t *testing.T) {
+	const calls, length = 50, 25 * time.Second
+	w, memory, holder := newWorld(), new(Memory), &server{trip: time.Millisecond, serve: func(func(Kind, time.Duration), func() bool) {}}
+	var all []*caller
+	for range calls {
+		c := newCaller(w, Terms{Queue: Limit}, memory, holder, holder, holder, holder)
+		all = append(all, c)
+		c.tell(Event[int]{})
+	}
+	w.play(length)
+	copies := -calls
+	for _, c := range all {
+		copies += c.steps(Send)
+	}
+	if want := MostLost + int(length/LostEvery); copies != want {
+		t.Errorf("%d copies were sent, want %d", copies, want)
+	}
+}
+
+// A timer that runs late shows a process that is short of cores, or was stopped.
+func TestACallThatRunsLateBlamesNoServerUntilItKeepsTimeAgain(t *testing.T) {
+	for _, test := range []struct {
+		lateness  time.Duration
+		lateWakes int
+		within    time.Duration
+	}{{time.Hour, 1, time.Hour + time.Second}, {100 * time.Millisecond, 20, 8 * time.Second}, {100 * time.Millisecond, 1000, Limit}} {
+		call := NewCall[int](dawn, Terms{Servers: 2, Slowdown: 1, Queue: Limit}, new(Memory))
+		servers := []Server[int]{{ID: 0, Connected: true}, {ID: 1, Connected: true}}
+		now, wakes := dawn, 0
+		for step := (Step[int]{}); step.Server != 1 && wakes < 1000; {
+			if step = call.Next(now, Event[int]{Servers: servers}); step.Do == Wait {
+				if now, wakes = step.Until, wakes+1; wakes <= test.lateWakes {
+					now = now.Add(test.lateness)
+				}
+			}
+		}
+		excused := min(time.Duration(test.lateWakes)*(LeastDelay+test.lateness), Limit/2)
+		if took := now.Sub(dawn); took < excused || took > test.within {
+			t.Errorf("%+v: it turned to another server after %v", test, took)
+		}
+	}
+}
