@@ -38,7 +38,8 @@ var moving = fieldSet{
 
 // splitMoving hashes all of an answer but its moving numbers, which it lists. Answers with the same hash have equally many.
 func splitMoving(answer proto.Message) (steady string, numbers []uint64) {
-	rest := proto.Clone(answer)
+	rest := answer.ProtoReflect().New().Interface() // the answer may be nil
+	proto.Merge(rest, answer)
 	numbers = takeMoving(nil, rest.ProtoReflect())
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(rest) // it has just been decoded
 	sum := sha256.Sum256(encoded)
