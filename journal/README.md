@@ -10,6 +10,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | --- | --- |
 | [Signed votes](signed-votes.md) | Two rounds of votes in place of Raft: the options, the choices in building it, and the wrong guesses. |
 | [Simulating the record beside a liar](simulating-the-record.md) | Twins, old disks and partitions on the real engine, and what they found. |
+| [The handover from Raft](handover.md) | The end of Raft's log is the new engine's first snapshot: two seals and one write, and no new message. |
 | [What became of the Raft replica's fault tests](replica-tests-on-signed-votes.md) | Which are ported to the new engine, and which have no meaning there. |
 | [Closing notes](closing-notes.md) | A host's last raises go to every keeper, and count if two held them at the deadline. |
 | [Bulletins](bulletins.md) | Every keeper signs what each entry did, so answers and news prove themselves. |

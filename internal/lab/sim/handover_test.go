@@ -6,13 +6,9 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/support/parallel"
-	"kestrelgrid.example/assay/protocol"
 )
 
 func TestFaultsAtEachStepOfTheHandover(t *testing.T) {
-	if earlierRules != protocol.Version6 {
-		t.Skip("a planted release has no rollout from Raft")
-	}
 	first, count, trace := *firstSeed, *schedules/3, io.Writer(nil)
 	if *replay >= 0 {
 		first, count, trace = uint64(*replay), 1, os.Stdout

@@ -43,6 +43,11 @@ func TestTheHandover(t *testing.T) {
 	if old == "" {
 		old = get(buildtest.Program(t.TempDir(), buildtest.Rewrite("newest-rules", "Version7", "Version6")))
 	}
+	t.Run("one is left behind", func(t *testing.T) {
+		t.Parallel()
+		h := &handover{market: foundMarket(t, old, 5, map[string]int{"host-0": 300, "host-1": 302}), old: old, this: this}
+		h.leaveOneBehind()
+	})
 	for _, keepers := range []uint64{1, 3, 5} {
 		t.Run(fmt.Sprint(keepers), func(t *testing.T) {
 			t.Parallel()
@@ -107,6 +112,28 @@ func (h *handover) run() {
 	h.install(h.old, "keeper-1")
 	if err := h.running["keeper-1"].Wait(h.ctx); err == nil || h.ctx.Err() != nil {
 		h.t.Errorf("on the new log, the earlier release ends with %v", err)
+	}
+}
+
+// leaveOneBehind has keeper 5 sleep through the handover on the earlier release. It follows on that disk, on an old copy of it, and on none.
+func (h *handover) leaveOneBehind() {
+	defer h.showLogsIfFailed()
+	h.rollKeepers(h.this, 1, 2, 3, 4)
+	h.install(h.this, "relay-1", "relay-2")
+	h.awaitAnswer(h.this, "upgrade status", "keepers  4 of 5")
+	h.awaitAnswer(h.this, "upgrade status", "relays   2 of 2")
+	h.expect(h.this, "status --wait 2m", 0)
+	h.running["keeper-5"].Stop(h.ctx)
+	check(h.t, os.CopyFS(h.path("old"), os.DirFS(h.layout.Data(5))))
+	h.expect(h.this, "upgrade activate --force", 0)
+	h.play(h.this, 1, protocol.Version7)
+
+	h.install(h.old, "keeper-5")
+	h.awaitLog("keeper-1", "another keeper still runs Raft")
+	for _, data := range []string{h.layout.Data(5), h.path("old"), h.path("empty")} {
+		h.args["keeper-5"] = append(h.args["keeper-5"], "--data", data)
+		h.install(h.this, "keeper-5")
+		h.expect(h.this, "status --wait 2m", 0)
 	}
 }
 

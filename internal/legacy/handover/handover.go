@@ -28,6 +28,9 @@ import (
 // settleTime is how long after the change a read waits for the new engine to find its quorum. It is as long as a read may take.
 const settleTime = 2 * time.Second
 
+// lateTime is how long after the change other keepers may still be on Raft before that is worth a warning.
+const lateTime = 10 * time.Second
+
 // runner is what both engines do. [engine.Runner] documents each method.
 type runner interface {
 	Propose(data []byte) error
@@ -168,7 +171,7 @@ func (r *Runner) Deliver(from uint64, data []byte) {
 		r.votes.Deliver(from, data)
 	case !r.isHandedOver():
 		r.raft.Deliver(from, data)
-	case time.Since(r.handedOverAt) > time.Minute:
+	case time.Since(r.handedOverAt) > lateTime:
 		r.stragglers.Do(func() {
 			r.cfg.Logger.Warn("another keeper still runs Raft; if that lasts, upgrade its program", "other", from)
 		})
