@@ -22,7 +22,7 @@ const (
 // real work, except those that the attacker's own slots cover. It does not
 // matter whether the other validators are silent or delayed.
 func Accepted(done, attacker float64) float64 {
-	return roundTheRing(attacker, done, done, vote.Samples{})
+	return roundTheRing(attacker, done, done, vote.Spot(), vote.Samples{})
 }
 
 // AcceptedWithSecond bounds that chance if a second committee is called too.
@@ -32,7 +32,7 @@ func Accepted(done, attacker float64) float64 {
 // samples. So by Finner's inequality, the samples pass no more often than
 // independent ones whose chance is the power mean of that degree.
 func AcceptedWithSecond(done, attacker float64) float64 {
-	return roundTheRing(attacker, done, passesSecond(done, attacker), vote.Samples{})
+	return roundTheRing(attacker, done, passesSecond(done, attacker), vote.Spot(), vote.Samples{})
 }
 
 // passesSecond returns that power mean.
@@ -44,11 +44,14 @@ func passesSecond(done, attacker float64) float64 {
 
 // AcceptedWithLiar returns what [Accepted] and [AcceptedWithSecond] do, if one of the keepers calls
 // every sample of its stripe right. A claimant can choose its index, so it gets the best stripe.
+// Only here does it matter where on the ring the spot samples lie, so this is for the worse of their two places.
 func AcceptedWithLiar(done, attacker float64, keepers int) (first, withSecond float64) {
 	for place := range keepers {
 		stripe := vote.Stripe(0, place, keepers)
-		first = max(first, roundTheRing(attacker, done, done, stripe))
-		withSecond = max(withSecond, roundTheRing(attacker, done, passesSecond(done, attacker), stripe))
+		for _, spots := range []vote.Samples{vote.Spot(), vote.UnbondedSpot()} {
+			first = max(first, roundTheRing(attacker, done, done, spots, stripe))
+			withSecond = max(withSecond, roundTheRing(attacker, done, passesSecond(done, attacker), spots, stripe))
+		}
 	}
 	return first, withSecond
 }
@@ -59,8 +62,8 @@ func AcceptedWithLiar(done, attacker float64, keepers int) (first, withSecond fl
 //
 // It walks round the ring of slots, and keeps the chance of each history: which
 // of the last few slots are the attacker's. A walk must end as it began.
-func roundTheRing(attacker, spot, open float64, free vote.Samples) float64 {
-	spots := vote.Spot().Without(free)
+func roundTheRing(attacker, spot, open float64, spots, free vote.Samples) float64 {
+	spots = spots.Without(free)
 	if attacker == 0 {
 		return math.Pow(spot, float64(spots.Len())) * math.Pow(open, float64(puzzle.Samples-free.Len()-spots.Len()))
 	}

@@ -40,7 +40,7 @@ func estimate(done, attacker float64, committeeSizes ...int) *Estimate {
 			for i := range size / 64 {
 				held[i] = drawSlots(random, attacker)
 			}
-			open = open.Without(vote.Covered(held[:size/64], open))
+			open = open.Without(vote.Covered(held[:size/64], open, vote.Spot()))
 		}
 		chance := math.Pow(done, float64(open.Len()))
 		sum += chance

@@ -21,7 +21,7 @@ func acceptedWithIdle(done float64, idleSlots uint32) (chance float64) {
 			for i := range size / 64 {
 				held[i] = drawSlots(random, attacker) & covering.Word(i)
 			}
-			open = open.Without(vote.Covered(held[:size/64], open))
+			open = open.Without(vote.Covered(held[:size/64], open, vote.Spot()))
 		}
 		chance += math.Pow(done, float64(open.Len())) / estimateDraws
 	}

@@ -58,6 +58,12 @@ func (c *Checker) With(runner *trust.Runner) *Checker {
 // Width returns how many samples cost no more together than one does alone.
 func (c *Checker) Width() int { return puzzle.Width(c.puzzle) }
 
+// HasSeenBug reports whether this machine's fastest engine, or its runner, has been outvoted on the puzzle.
+func (c *Checker) HasSeenBug() bool {
+	m, isModule := c.puzzle.(trust.Module)
+	return isModule && (m.Miss().Happened() || c.runner != nil && c.runner.Outvoted(m))
+}
+
 // Check is some samples of one claim, and where their outputs go.
 type Check struct {
 	Host    protocol.Key

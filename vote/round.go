@@ -95,20 +95,20 @@ func (r *Round) Position(slot uint16) int { return int(r.positions[slot]) }
 func (r *Round) Checks(slot uint16, listed Samples) Samples { return r.windows[slot].Within(listed) }
 
 // CoveredBy is Covered for a committee's votes as the record keeps them.
-func (r *Round) CoveredBy(votes []byte, listed Samples) Samples {
+func (r *Round) CoveredBy(votes []byte, listed, spot Samples) Samples {
 	valid := make([]uint64, r.Size()/64)
 	for slot, v := range votes {
 		if v == protocol.SlotValid {
 			valid[r.positions[slot]/64] |= 1 << (r.positions[slot] % 64)
 		}
 	}
-	return Covered(valid, listed)
+	return Covered(valid, listed, spot)
 }
 
-// Covered returns the listed samples that a committee covers. Valid has a bit for
+// Covered returns the listed samples that a committee covers, which are none of the spot ones. Valid has a bit for
 // each of its positions, which is set if the slot there has voted valid.
-func Covered(valid []uint64, listed Samples) Samples {
-	listed = listed.Without(Spot())
+func Covered(valid []uint64, listed, spot Samples) Samples {
+	listed = listed.Without(spot)
 	if len(valid)*64 == committee.Slots {
 		return coveredByFirst(Samples{valid[0], valid[1]}).Within(listed)
 	}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
@@ -21,8 +22,20 @@ func All() Samples { return Samples{}.Complement() }
 // Only returns the set of one sample.
 func Only(sample int) Samples { return Samples{low: 1}.rotate(sample) }
 
-// Spot returns the samples that only a keeper can cover, so that a claim with no work is never accepted.
+// Spot returns the first two samples. They are the [SpotOf] a built-in puzzle, and the [Bonded] ones of a module.
 func Spot() Samples { return run(0, spotSamples) }
+
+// UnbondedSpot returns the two samples across the ring from [Spot].
+func UnbondedSpot() Samples { return run(puzzle.Samples/2, spotSamples) }
+
+// SpotOf returns the samples that only keepers can cover in an epoch's class, so that a claim with no work is never accepted.
+// From rules 7 on, a module's carry no bond, so that one engine can run them.
+func SpotOf(e *pb.Epoch) Samples {
+	if puzzle.IsModule(e.GetParams().GetPuzzle()) && protocol.RulesOf(e) >= protocol.Version7 {
+		return UnbondedSpot()
+	}
+	return Spot()
+}
 
 // Stripe returns the samples of a claim that one keeper's word covers. place counts the roster's keepers from 0, in order of ID.
 func Stripe(claim uint32, place, keepers int) Samples {

@@ -166,7 +166,7 @@ func TestBriefsMatchVectors(t *testing.T) {
 func TestCoverMatchesVectors(t *testing.T) {
 	eachRoundVector(t, func(_ *voteVectors, want roundVector, r *vote.Round) {
 		for _, c := range want.Cover {
-			if covered := r.CoveredBy(c.Slots, vote.ParseSamples(c.Listed)); !holdsExactly(covered, c.Covered) {
+			if covered := r.CoveredBy(c.Slots, vote.ParseSamples(c.Listed), vote.Spot()); !holdsExactly(covered, c.Covered) {
 				t.Errorf("round %d, %s: covered are %v", r.Number, c.Name, slices.Collect(covered.Each()))
 			}
 		}

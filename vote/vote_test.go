@@ -141,7 +141,8 @@ func TestCoverIsACountOfValidSlots(t *testing.T) {
 				}
 			}
 			listed, _ := someSamples(rng)
-			wantSamples(t, "covered", r.CoveredBy(votes, listed), func(s int) bool { return s >= 2 && listed.Has(s) && support[s] >= need })
+			wantSamples(t, "covered", r.CoveredBy(votes, listed, vote.Spot()), func(s int) bool { return s >= 2 && listed.Has(s) && support[s] >= need })
+			wantSamples(t, "covered on a module", r.CoveredBy(votes, listed, vote.UnbondedSpot()), func(s int) bool { return s/2 != 32 && listed.Has(s) && support[s] >= need })
 		}
 	})
 }

@@ -73,7 +73,7 @@ func TestIdleSlotsVoteAndArePaidButCoverNothing(t *testing.T) {
 	cover, round := n.Open().Cover(0, 1), n.Round(protocol.FirstRound)
 	equal(t, "the valid votes", cover.Valid, round.Size())
 	covering := round.WithoutIdle(slices.Repeat([]byte{protocol.SlotValid}, round.Size()), uint32(idleSlotsOf(n)))
-	equal(t, "the uncovered samples", cover.Uncovered, round.CoveredBy(covering, vote.All()).Complement())
+	equal(t, "the uncovered samples", cover.Uncovered, round.CoveredBy(covering, vote.All(), vote.Spot()).Complement())
 	equal(t, "most are uncovered", cover.Uncovered.Len() > round.Size()/2, true)
 
 	n.Stalled = false

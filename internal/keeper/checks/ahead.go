@@ -85,7 +85,7 @@ func (p *classPlanner) takeAhead(view *ledger.View, now Moment) *Job {
 	if len(tasks) == 0 {
 		return nil
 	}
-	return &Job{planner: p, epoch: e, view: view, tasks: tasks, isAhead: true}
+	return &Job{planner: p, epoch: e, view: view, tasks: tasks, purpose: toWorkAhead}
 }
 
 // runAhead computes a job's samples, and keeps their outputs. Those that get none run as usual after the opening.

@@ -54,7 +54,7 @@ type gap struct {
 	listed, own uint8
 	// invalid counts such votes of the claim's first committee.
 	invalid uint8
-	// queued is set if the samples are in the queue. Otherwise they wait for the claim's bonded samples.
+	// queued is set if the samples are in the queue. Otherwise they wait for the claim's spot samples.
 	queued bool
 }
 
@@ -72,13 +72,13 @@ type calls struct {
 }
 
 // noteGap notes a callable claim whose votes have stopped. One that most of its committee has found valid does not wait
-// for its bonded samples, which may take keepers the whole round. Any other may be a fake, which those find at far less cost.
+// for its spot samples, which may take keepers long. Any other may be a fake, which those find at far less cost.
 func (p *classPlanner) noteGap(view *ledger.View, now Moment, index uint32, cover court.Cover, queued bool) {
 	c := &p.epoch.claims[index]
 	if !queued && 2*cover.Valid <= committee.Slots {
 		return
 	}
-	listed := cover.Uncovered.Without(vote.Spot())
+	listed := cover.Uncovered.Without(p.epoch.spot)
 	share, _ := p.share(view, now.Live, index, cover, 0)
 	own := listed.Within(share).Within(cover.Wanted).Without(c.running).Without(c.ahead.computed())
 	if !own.Empty() {

@@ -32,11 +32,22 @@ type classPlanner struct {
 	epoch *epoch
 }
 
+// checker is all that runs samples for a planner. *vote.Checker implements it on the keeper's own cores.
+type checker interface {
+	Run(context.Context, []vote.Check) error
+	Width() int
+	HasSeenBug() bool
+}
+
 // epoch is what a planner remembers of its class in one sealed epoch.
 type epoch struct {
 	part    protocol.Part
-	checker *vote.Checker
-	bonded  vote.Samples
+	checker checker
+	// spot holds the samples that no vote covers.
+	bonded, spot vote.Samples
+	secrets      Secrets
+	// findings has the wrong samples on which this keeper has yet to test its engines.
+	findings []task
 	// idleSlots is how many of a committee's 128 cover nothing.
 	idleSlots uint32
 	// window is the length of the validation window.
@@ -111,6 +122,9 @@ func (p *classPlanner) next(view *ledger.View, now Moment) (job *Job, wait time.
 	defer p.mu.Unlock()
 	e := p.epoch
 	p.listen(view, now)
+	if job := p.takeFinding(view); job != nil {
+		return job, 0
+	}
 	if e.idleAt == view.Index() {
 		return nil, 0
 	}
@@ -120,7 +134,10 @@ func (p *classPlanner) next(view *ledger.View, now Moment) (job *Job, wait time.
 		claims := time.Duration(len(e.pending))
 		e.nextSurvey = now.Now + leastSurveyGap + min(max(Slack(now.Now-e.seedSeen), claims*leastGapAClaim), claims*mostGapAClaim)
 	}
-	job = p.takeJob(view, now.Now)
+	job = p.takeFinding(view)
+	if job == nil {
+		job = p.takeJob(view, now.Now)
+	}
 	if job == nil {
 		job = p.takeAhead(view, now)
 	}
@@ -145,6 +162,7 @@ func newClassPlanner(config Config, view *ledger.View, part protocol.Part, claim
 		window: millis(params.GetValidationMs()), workers: 1, crewShare: shareOfCrew(view.Summary(), part),
 		seedSeen: seedTime(view, now), lastAsked: now, claims: claims, nextAhead: part.FirstClaim, idleSlots: summary.GetIdleSlots(),
 	}
+	e.spot, e.secrets = vote.SpotOf(summary), SecretsOf(view, part)
 	e.unitMemory = load.UnitMemory(params)
 	if config.Workers != nil {
 		e.workers = config.Workers(params)

@@ -24,9 +24,18 @@ type Job struct {
 	epoch   *epoch
 	view    *ledger.View
 	tasks   []task
-	// isAhead is set if the claims are not opened yet, so that there is nothing to rule on.
-	isAhead bool
+	purpose purpose
 }
+
+// purpose is what a job's outputs are for.
+type purpose int
+
+const (
+	toRule purpose = iota
+	// toWorkAhead is for claims that are not opened yet, and toTestEngines for one that is false.
+	toWorkAhead
+	toTestEngines
+)
 
 // jobSamples returns how many samples make a job.
 func (e *epoch) jobSamples() int {
@@ -54,7 +63,7 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration) *Job {
 		c, cover := &e.claims[head.claim], view.Cover(head.claim, p.config.Keeper)
 		head.samples = c.worthRunning(head.samples, cover, now)
 		taken := *head
-		taken.disputed = cover.Disputed
+		taken.disputed, taken.spoken = cover.Disputed, cover.Disputed.Without(cover.Awaited)
 		taken.foreseen = e.foreseen(view, taken)
 		toRun := lowest(head.samples.Without(taken.foreseen), room)
 		taken.samples = toRun.Union(taken.foreseen)
@@ -106,15 +115,18 @@ func lowest(samples vote.Samples, count int) (some vote.Samples) {
 
 // Needed reports whether any of the job's claims still waits for it.
 func (j *Job) Needed() bool {
-	return slices.ContainsFunc(j.tasks, func(t task) bool { return !j.view.Cover(t.claim, j.planner.config.Keeper).Final })
+	return j.purpose == toTestEngines || slices.ContainsFunc(j.tasks, func(t task) bool { return !j.view.Cover(t.claim, j.planner.config.Keeper).Final })
 }
 
 // Run computes the samples, under no lock, and submits a ruling for each claim. It returns how many.
 // If ctx ends first it returns that error, and the samples are due again. Any other error is why some
 // claim's samples have no result here: after a second try, those are left to others. Clock gives monotonic time.
 func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int, _ error) {
-	if j.isAhead {
+	if j.purpose == toWorkAhead {
 		return 0, j.runAhead(ctx, clock)
+	}
+	if j.purpose == toTestEngines {
+		return 0, j.testEngines(ctx)
 	}
 	checks, right := make([]vote.Check, len(j.tasks)), make([]vote.Outputs, len(j.tasks))
 	for i, t := range j.tasks {
@@ -125,6 +137,11 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 		}
 	}
 	err := j.compute(ctx, clock, checks)
+	for i, t := range j.tasks {
+		if checks[i].Err == nil && ctx.Err() == nil {
+			checks[i].Samples = t.samples.Union(j.recheck(ctx, t, checks[i]))
+		}
+	}
 	if ended := ctx.Err(); ended != nil {
 		for _, t := range j.tasks {
 			j.finish(t)
@@ -137,7 +154,7 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 			j.finish(t)
 			continue
 		}
-		ruling := vote.Rule(&pb.Ruling{Epoch: j.view.Number(), Claim: t.claim, Keeper: j.planner.config.Keeper}, t.samples, &right[i], checks[i].Opened)
+		ruling := vote.Rule(&pb.Ruling{Epoch: j.view.Number(), Claim: t.claim, Keeper: j.planner.config.Keeper}, checks[i].Samples, &right[i], checks[i].Opened)
 		j.planner.config.Submit(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}, func() { j.finish(t) })
 		rulings++
 	}

@@ -23,6 +23,8 @@ type Config struct {
 	Workers func(*pb.Params) int
 	// Runner may be nil.
 	Runner *trust.Runner
+	// Secret is known to no other. It chooses the samples that this keeper runs in two engines.
+	Secret []byte
 	// Submit queues a command for the log. It calls done once the command is applied or given up.
 	Submit func(command *pb.Command, done func())
 }

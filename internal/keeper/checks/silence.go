@@ -6,7 +6,6 @@ import (
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/court"
-	"kestrelgrid.example/assay/vote"
 )
 
 const (
@@ -48,7 +47,7 @@ func (p *classPlanner) listen(view *ledger.View, now Moment) {
 
 // stalled reports whether keepers should stop waiting for a claim's first committee.
 func (e *epoch) stalled(c *claim, cover court.Cover) bool {
-	return cover.ToCome == 0 || cover.Called || e.fewAreLeft(cover.Uncovered.Without(vote.Spot()).Len()) || e.quietForLong(&c.waiting)
+	return cover.ToCome == 0 || cover.Called || e.fewAreLeft(cover.Uncovered.Without(e.spot).Len()) || e.quietForLong(&c.waiting)
 }
 
 func (e *epoch) fewAreLeft(uncovered int) bool { return uncovered <= max(fewSamples, e.allowance) }

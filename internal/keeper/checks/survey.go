@@ -31,8 +31,8 @@ type task struct {
 	// due counts the samples that the claim needs of all keepers together.
 	due     uint8
 	samples vote.Samples
-	// disputed and foreseen are set once the task is in a job.
-	disputed, foreseen vote.Samples
+	// These are set once the task is in a job. spoken holds the disputed samples on which this keeper has ruled.
+	disputed, spoken, foreseen vote.Samples
 }
 
 // survey looks at each claim that is not final, and queues the samples that are due, cheapest claim first.
@@ -45,6 +45,7 @@ func (p *classPlanner) survey(view *ledger.View, now Moment) {
 		switch {
 		case final:
 			e.lastProgress = e.listened
+			e.noteFinding(view, index)
 		case e.claims[index].opened:
 			e.idleAt = 0
 			if w := &e.claims[index].waiting; w.votes < committee.Slots && !e.quietForLong(w) {
@@ -71,7 +72,7 @@ func (p *classPlanner) survey(view *ledger.View, now Moment) {
 // samplesToSpare returns the class's part of the samples that keepers may still run early.
 // It comes from the record, so that all keepers start on a claim together.
 func (e *epoch) samplesToSpare(counts *pb.Counts) int {
-	spent := max(int(counts.GetKeeperSamples())-vote.Spot().Len()*int(counts.GetOpened())-puzzle.Samples*int(counts.GetAcceptedSmall()), 0)
+	spent := max(int(counts.GetKeeperSamples())-e.spot.Len()*int(counts.GetOpened())-puzzle.Samples*int(counts.GetAcceptedSmall()), 0)
 	return int(int64(fewSamples*len(e.claims)-spent) * int64(e.part.Claims) / int64(len(e.claims)))
 }
 
@@ -95,14 +96,14 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	e, c := p.epoch, &p.epoch.claims[index]
 	e.note(c, cover, now.Now)
 	isKnown := e.part.Known(index)
-	due := cover.Uncovered.Within(vote.Spot())
+	due := cover.Uncovered.Within(e.spot)
 	switch {
 	case !cover.Disputed.Empty():
 		due = cover.Awaited // nothing else is worth running until that is settled
 	case !due.Empty() && !isKnown:
 		due = lowest(due, 1) // a claim with no work behind it costs only this one
-	case !due.Empty() && e.bonded == vote.Spot():
-		// Another sample that was found wrong first would spare a fake its bond.
+	case !due.Empty() && e.bonded != vote.All():
+		// A module's samples are costly, so no other is run, and no committee called, for a claim that may have no work.
 	case e.stalled(c, cover):
 		due = cover.Uncovered
 	}

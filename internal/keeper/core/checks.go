@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -14,6 +15,7 @@ const behindEntries = 4
 func (c *Core) newPlanner() *checks.Planner {
 	return checks.New(checks.Config{
 		Keeper: c.config.ID, Network: c.network, Workers: c.config.Workers, Runner: c.config.Runner,
+		Secret: c.config.Signer.Sign(canon.New("keepers-secret").Bytes(c.network).Sum()), // this signature is never shown
 		Submit: func(command *pb.Command, done func()) {
 			c.outbox.add(command, func(ledger.Result) { done() })
 		},

@@ -3,6 +3,7 @@ package promise
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -13,8 +14,6 @@ import (
 const (
 	// firstSlots is the size of a first committee. An epoch says how many of those are idle.
 	firstSlots = 128
-	// keepersOnly is how many samples, from the first, no vote can cover.
-	keepersOnly = 2
 	// So many valid slots of a first committee cover a sample, and so many of a second.
 	firstNeed, secondNeed = 7, 41
 	// keepersToAgree is how many end a dispute, give a claim up or cover a sample that is not their own, if the roster has as many.
@@ -36,8 +35,8 @@ func (h *hearing) uncoveredAt(stamp int64) (sample int, found bool) {
 			}
 		}
 		need := [...]int{firstNeed, secondNeed}[i]
-		for sample := keepersOnly; sample < puzzle.Samples; sample++ {
-			byVotes[sample] = byVotes[sample] || valid[sample] >= need
+		for sample := range puzzle.Samples {
+			byVotes[sample] = byVotes[sample] || valid[sample] >= need && !h.needsKeepers(sample)
 		}
 	}
 	byKeepers, disputed := h.ruled(stamp)
@@ -47,6 +46,14 @@ func (h *hearing) uncoveredAt(stamp int64) (sample int, found bool) {
 		}
 	}
 	return 0, false
+}
+
+// needsKeepers reports whether no vote can cover a sample.
+func (h *hearing) needsKeepers(sample int) bool {
+	if h.summary.GetVersion() >= protocol.Version7 && strings.HasPrefix(h.summary.GetParams().GetPuzzle(), "wasm:") {
+		return sample == 64 || sample == 65
+	}
+	return sample <= 1
 }
 
 func (h *hearing) isIdle(position int) bool {

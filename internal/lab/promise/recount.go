@@ -21,8 +21,8 @@ type recount struct {
 	openings []*pb.Opening
 	// claimedAt is when each claim was first logged.
 	claimedAt map[claimPost]claimTime
-	// holders has the keepers that have logged each note, and notedAt the last seal_at for which each has logged any.
-	holders map[heldNote][]uint64
+	// held has, by host, the notes that keepers have logged and still hold, and notedAt the last seal_at for which each has logged any.
+	held    map[string][]heldNote
 	notedAt map[uint64]int64
 	// takenBack holds the keys that were replaced in the work phase, and whose claims were refunded.
 	takenBack map[signedBy]bool
@@ -80,8 +80,8 @@ type loggedRuling struct {
 func (rec *record) readLog(log *history.Log) *recount {
 	l := &recount{
 		Log: log, rec: rec, claims: make([]loggedClaim, len(rec.claims)), rosters: newRosters(log),
-		clock:   serviceClock{summary: rec.summary, spans: map[uint64][]span{}, seeders: map[uint64][]uint64{}, work: newWorkClock(rec.summary, log)},
-		holders: map[heldNote][]uint64{}, notedAt: map[uint64]int64{},
+		clock: serviceClock{summary: rec.summary, spans: map[uint64][]span{}, seeders: map[uint64][]uint64{}, work: newWorkClock(rec.summary, log)},
+		held:  map[string][]heldNote{}, notedAt: map[uint64]int64{},
 		claimedAt: map[claimPost]claimTime{}, takenBack: map[signedBy]bool{}, receipts: map[uint64]*history.Answer{},
 		signers: map[string]string{}, sealedSigners: map[string]string{}, nonces: map[string]uint64{}, refused: map[string]uint64{},
 	}

@@ -9,11 +9,12 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// heldNote is what keepers must agree on before a note counts.
+// heldNote is one keeper's word. Keepers must agree on the rest of it before the note counts.
 type heldNote struct {
 	claimPost
 	score  uint64
 	sealAt int64
+	keeper uint64
 }
 
 // readNotes takes a note for a claim made at its seal_at, once a second keeper of the roster has logged it.
@@ -22,15 +23,24 @@ func (l *recount) readNotes(notes *pb.Notes) {
 	if !bytes.Equal(notes.GetChallenge(), l.rec.summary.GetChallenge()) || !slices.Contains(l.keepers, keeper) {
 		return
 	}
-	l.notedAt[keeper] = max(l.notedAt[keeper], notes.GetSealAt())
+	if notes.GetSealAt() < l.notedAt[keeper] {
+		return
+	}
+	l.notedAt[keeper] = notes.GetSealAt()
 	for _, c := range notes.GetClaims() {
-		note := heldNote{postOf(c), c.GetScore(), notes.GetSealAt()}
-		if !slices.Contains(l.holders[note], keeper) {
-			l.holders[note] = append(l.holders[note], keeper)
+		note, host := heldNote{postOf(c), c.GetScore(), notes.GetSealAt(), keeper}, string(c.GetHost())
+		seconds := func(other heldNote) bool {
+			return other.keeper != keeper && other == heldNote{note.claimPost, note.score, note.sealAt, other.keeper}
 		}
-		if len(l.holders[note]) >= min(keepersToAgree, len(l.keepers)) {
+		if len(l.keepers) == 1 || slices.ContainsFunc(l.held[host], seconds) {
 			l.claimedAt[note.claimPost] = cmp.Or(l.claimedAt[note.claimPost], claimTime{noteFor: note.sealAt})
+			continue
 		}
+		// A lower note may have raised nothing, and then takes no other's place.
+		isReplaced := func(own heldNote) bool {
+			return own.keeper == keeper && own.sealAt < note.sealAt && own.score <= note.score
+		}
+		l.held[host] = append(slices.DeleteFunc(l.held[host], isReplaced), note)
 	}
 }
 

@@ -148,5 +148,5 @@ func (m *match) lucky(p *player) bool {
 			votes[slot] = protocol.SlotValid
 		}
 	}
-	return wrong.Without(round.CoveredBy(round.WithoutIdle(votes, e.Summary().GetIdleSlots()), vote.All())).Empty()
+	return wrong.Without(round.CoveredBy(round.WithoutIdle(votes, e.Summary().GetIdleSlots()), vote.All(), vote.SpotOf(e.Summary()))).Empty()
 }

@@ -6,7 +6,7 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// A newcomer's claim is briefed once keepers have run its first samples, so that a claim with no work costs
+// A newcomer's claim is briefed once keepers have run its spot samples, so that a claim with no work costs
 // each validator one sample. If they are slow, it is briefed this part of the window after its opening.
 const spotPatienceDivisor = 16
 
@@ -49,7 +49,7 @@ func (s *Sitting) Need(claim, round uint32) Need {
 		return NeedEarlyVotes
 	case openedAt == 0:
 		return NeedWait
-	case s.dockets[claim].Expected || vote.Spot().Without(known.byKeepers).Empty():
+	case s.dockets[claim].Expected || s.coveringOf(claim).spot.Without(known.byKeepers).Empty():
 		return NeedVotes
 	case s.Stamp-openedAt >= s.ValidationMs/spotPatienceDivisor:
 		return NeedVotes

@@ -78,5 +78,5 @@ func (s *Sitting) listable(claim uint32) vote.Samples {
 	if known.second != nil || s.claims[claim].openedAt.Load() >= s.Stamp {
 		return vote.Samples{}
 	}
-	return s.uncovered(claim, known).Without(vote.Spot()).Without(known.disputed)
+	return s.uncovered(claim, known).Without(s.coveringOf(claim).spot).Without(known.disputed)
 }

@@ -54,7 +54,7 @@ type Court struct {
 	// classes has the sealed epoch as each class has it.
 	classes []*pb.Epoch
 	// covering is by class too.
-	covering []vote.Covering
+	covering []covering
 	// rounds has no second item if the epoch has no second committees.
 	rounds [2]*vote.Round
 	// These are by claim. Counting a valid vote touches only cast and patience, which nearly fit the nearest caches.
@@ -115,7 +115,7 @@ func New(config Config) *Court {
 			c.claims[claim].class, c.claims[claim].small = uint8(len(c.classes)), part.Small
 		}
 		class := protocol.InClass(config.Epoch, part.Class)
-		c.classes, c.covering = append(c.classes, class), append(c.covering, vote.CoveringWith(class.GetIdleSlots()))
+		c.classes, c.covering = append(c.classes, class), append(c.covering, covering{vote.CoveringWith(class.GetIdleSlots()), vote.SpotOf(class)})
 	}
 	parallel.Runs(validators, validatorsAWorker, func(from, to int) {
 		for row := from; row < to; row++ {

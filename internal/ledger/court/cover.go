@@ -78,7 +78,7 @@ func (s *Sitting) SecondReach(claim uint32) vote.Samples {
 			votes[slot] = protocol.SlotValid
 		}
 	}
-	return round.CoveredBy(round.WithoutIdle(votes, s.classes[s.claims[claim].class].GetIdleSlots()), vote.All())
+	return round.CoveredBy(round.WithoutIdle(votes, s.classes[s.claims[claim].class].GetIdleSlots()), vote.All(), s.coveringOf(claim).spot)
 }
 
 // Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.

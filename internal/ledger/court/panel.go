@@ -55,7 +55,13 @@ func (c *Court) firstPanel(claim uint32) panel {
 	return panel{c.cast[claim][:], c.claims[claim].invalid[:], &c.claims[claim]}
 }
 
-func (c *Court) coveringOf(claim uint32) *vote.Covering { return &c.covering[c.claims[claim].class] }
+// covering is whose votes count towards a cover in one class, and the samples that none do.
+type covering struct {
+	vote.Covering
+	spot vote.Samples
+}
+
+func (c *Court) coveringOf(claim uint32) *covering { return &c.covering[c.claims[claim].class] }
 
 // panel returns the votes of a claim's committee and the samples that it is asked for. Both are empty if it is not called.
 func (c *Court) panel(claim, round uint32) (panel, vote.Samples) {
@@ -138,7 +144,7 @@ func (p panel) valid(among *vote.Covering) (valid positions) {
 }
 
 // covered returns the listed samples that the valid votes at some positions cover.
-func (p panel) covered(by *vote.Covering, listed vote.Samples) vote.Samples {
+func (p panel) covered(by *covering, listed vote.Samples) vote.Samples {
 	if !p.marked() {
 		return vote.Samples{}
 	}
@@ -146,5 +152,5 @@ func (p panel) covered(by *vote.Covering, listed vote.Samples) vote.Samples {
 	for i := range p.cast {
 		words[i] = by.Word(i) & p.cast[i].Load() &^ p.invalid[i].Load()
 	}
-	return vote.Covered(words[:len(p.cast)], listed)
+	return vote.Covered(words[:len(p.cast)], listed, by.spot)
 }

@@ -32,8 +32,8 @@ func (p *patience) spend(position uint16) (spent bool) {
 }
 
 // patience returns how many valid votes a claim can take before it needs another look.
-func (o *outlook) patience(first panel, by *vote.Covering) patience {
-	votes := o.votesToCover()
+func (o *outlook) patience(first panel, by *covering) patience {
+	votes := o.votesToCover(by.spot)
 	switch {
 	case o.closed():
 		return mostPatience
@@ -45,14 +45,14 @@ func (o *outlook) patience(first panel, by *vote.Covering) patience {
 		return patienceOf(votes)
 	}
 	// It is not accepted before its worst sample is covered, and few positions can do that.
-	from, lacking := vote.Thinnest(first.valid(by), o.uncovered)
+	from, lacking := vote.Thinnest(first.valid(&by.Covering), o.uncovered)
 	return patience{uint8(max(lacking, 1)), uint8(from)}
 }
 
 // votesToCover returns a number of votes, such that fewer leave some sample uncovered.
-func (o *outlook) votesToCover() int {
+func (o *outlook) votesToCover(spot vote.Samples) int {
 	switch {
-	case o.final(), !o.uncovered.Within(vote.Spot().Union(o.disputed)).Empty():
+	case o.final(), !o.uncovered.Within(spot.Union(o.disputed)).Empty():
 		return math.MaxUint8 // only keepers can change that
 	case o.second != nil:
 		return (o.uncovered.Len() + vote.SecondWindow - 1) / vote.SecondWindow

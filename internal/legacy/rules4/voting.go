@@ -156,7 +156,7 @@ func (p panel) covered(listed vote.Samples) vote.Samples {
 	for i := range count {
 		words[i] = p[i*marks+int(valid)]
 	}
-	return vote.Covered(words[:count], listed)
+	return vote.Covered(words[:count], listed, vote.Spot())
 }
 
 // recorded returns the votes as the record keeps them, in order of slot.

@@ -43,7 +43,7 @@ func CoverOf(epoch *pb.Epoch, c *pb.ClaimRecord) *Cover {
 		cover.Keepers = cover.Keepers.Union(clean).Without(cover.Wrong)
 	}
 	cover.Keepers = cover.Keepers.Without(vote.ParseSamples(c.GetUnseconded()))
-	rest := vote.Spot().Union(cover.Keepers).Union(cover.Wrong).Complement()
+	rest := cover.Keepers.Union(cover.Wrong).Complement()
 	cover.First = coveredBy(epoch, protocol.FirstRound, c.GetFirstVotes(), rest)
 	listed := vote.ParseSamples(c.GetListed()).Within(rest).Without(cover.First)
 	cover.Second = coveredBy(epoch, protocol.SecondRound, c.GetSecondVotes(), listed)
@@ -56,7 +56,7 @@ func coveredBy(epoch *pb.Epoch, round uint32, votes []byte, among vote.Samples) 
 		return vote.Samples{}
 	}
 	rules := vote.NewRound(epoch, round)
-	return rules.CoveredBy(rules.WithoutIdle(votes, epoch.GetIdleSlots()), among)
+	return rules.CoveredBy(rules.WithoutIdle(votes, epoch.GetIdleSlots()), among, vote.SpotOf(epoch))
 }
 
 func (t *text) cover(epoch *pb.Epoch, c *pb.ClaimRecord) {

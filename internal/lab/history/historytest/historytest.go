@@ -252,7 +252,7 @@ func (w *writer) publish(ms int64, outcome pb.Outcome, basis pb.Basis, host, mar
 // rule has two keepers run the samples of a claim that votes have not covered.
 func (w *writer) rule(claim int) {
 	c := w.hosts[claim].GetClaim()
-	covered := vote.NewRound(w.summary, protocol.FirstRound).CoveredBy(c.GetFirstVotes(), vote.All())
+	covered := vote.NewRound(w.summary, protocol.FirstRound).CoveredBy(c.GetFirstVotes(), vote.All(), vote.SpotOf(w.summary))
 	switch claim {
 	case Fake:
 		c.RuledFalse, c.Rulings = true, []*pb.Ruling{{Keeper: 1, Wrong: true}, {Keeper: 2, Wrong: true}}

@@ -1,0 +1,135 @@
+package checks
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+
+	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/support/canon"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/vote"
+)
+
+// Nearly all samples of a module run in one engine, which keepers and validators may share. A claimant that knows of a bug in it
+// opens only the claims whose public checks miss that. So keepers run secret samples in two engines. journal/bonded-by-votes.md has the reasons.
+
+const (
+	// A claim of average score has one secret sample with each spot sample, or in a large class one with every thinnestSecrets.
+	// The share falls from thinAbove claims on, so no class has fewer secret samples than one of that size.
+	thinAbove, thinnestSecrets = 128, 16
+	// secretsAfterABug is the fewest with each spot sample, once an engine has been outvoted. That costs about as much as all 128 in one engine.
+	secretsAfterABug = 8
+	mostSecrets      = puzzle.Samples / 2
+)
+
+// Secrets chooses the samples of one class's claims that keepers run in two engines, unknown to their hosts.
+type Secrets struct {
+	// scoreASample is how much score has one for each spot sample.
+	scoreASample float64
+	among        vote.Samples
+}
+
+// SecretsOf returns those of a class in a sealed epoch. A built-in puzzle has none.
+func SecretsOf(view *ledger.View, part protocol.Part) Secrets {
+	class := protocol.InClass(view.Summary(), part.Class)
+	s := Secrets{among: vote.Bonded(class).Union(vote.SpotOf(class)).Complement()}
+	if s.among.Empty() {
+		return s
+	}
+	var total float64
+	for i := range part.Claims {
+		total += float64(view.Brief(part.FirstClaim+i, protocol.FirstRound).Score)
+	}
+	claims := float64(part.Claims)
+	s.scoreASample = total / claims * min(max(claims/thinAbove, 1), thinnestSecrets)
+	return s
+}
+
+// Draw returns those that go with one spot sample of a claim. They are in proportion
+// to its score, so however a cheat divides its claims, it gains as little before one shows the bug.
+func (s Secrets) Draw(score uint64, bugSeen bool, random *rand.Rand) (drawn vote.Samples) {
+	if s.among.Empty() {
+		return drawn
+	}
+	count := int(min(float64(score)/s.scoreASample+random.Float64(), mostSecrets))
+	if bugSeen {
+		count = max(count, secretsAfterABug)
+	}
+	for drawn.Len() < count {
+		drawn = drawn.Union(vote.Only(random.IntN(puzzle.Samples)).Within(s.among))
+	}
+	return drawn
+}
+
+// secretsFor returns the secret samples that go with a task. A restart draws the same again.
+func (j *Job) secretsFor(t task, score uint64) (secrets vote.Samples) {
+	e := j.epoch
+	if e.secrets.among.Empty() {
+		return secrets
+	}
+	for spot := range t.samples.Within(e.spot).Without(t.disputed).Each() {
+		seed := canon.New("secret-samples").Bytes(j.planner.config.Secret).Bytes(j.view.Summary().GetSeal().GetId()).Uint(uint64(t.claim)).Uint(uint64(spot)).Sum()
+		random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed), binary.BigEndian.Uint64(seed[8:])))
+		secrets = secrets.Union(e.secrets.Draw(score, e.checker.HasSeenBug(), random))
+	}
+	return secrets.Without(t.samples).Without(t.disputed)
+}
+
+// recheck runs in two engines what must go into the same ruling as a task whose check is done, and returns those samples.
+// They are its secret ones, and if the claim is false the bonded ones: a ruling names the lowest wrong sample, and any other spares a fake its bond.
+func (j *Job) recheck(ctx context.Context, t task, done vote.Check) (added vote.Samples) {
+	if j.epoch.bonded == vote.All() {
+		return added
+	}
+	wrong := vote.Differ(done.Into, done.Opened, t.samples)
+	run := func(sample int) {
+		one := []vote.Check{done}
+		one[0].Samples, one[0].Doubted = vote.Only(sample), vote.Only(sample)
+		if j.epoch.checker.Run(ctx, one) == nil { // a sample with no result here is left to the votes
+			added = added.Union(one[0].Samples)
+			wrong = wrong.Union(vote.Differ(done.Into, done.Opened, one[0].Samples))
+		}
+	}
+	for sample := range j.secretsFor(t, done.Score).Each() {
+		if wrong.Empty() {
+			run(sample)
+		}
+	}
+	for sample := range j.epoch.bonded.Without(t.samples).Without(t.spoken).Each() {
+		if !wrong.Empty() && wrong.Within(j.epoch.bonded).Empty() { // guard: bonded-first
+			run(sample)
+		}
+	}
+	return added
+}
+
+// noteFinding queues a claim that has just become final, if it is false in a sample that one engine may have passed.
+func (e *epoch) noteFinding(view *ledger.View, claim uint32) {
+	if e.secrets.among.Empty() {
+		return
+	}
+	if finding := view.Finding(claim); finding != nil && !e.bonded.Has(int(finding.GetSample())) {
+		e.findings = append(e.findings, task{claim: claim, samples: vote.Only(int(finding.GetSample()))})
+	}
+}
+
+// takeFinding returns a job that runs such a sample in two engines. So a bug that two keepers have met is outvoted at all of them.
+func (p *classPlanner) takeFinding(view *ledger.View) *Job {
+	e := p.epoch
+	if len(e.findings) == 0 {
+		return nil
+	}
+	job := &Job{planner: p, epoch: e, view: view, tasks: e.findings[:1:1], purpose: toTestEngines}
+	e.findings = e.findings[1:]
+	return job
+}
+
+func (j *Job) testEngines(ctx context.Context) error {
+	t := j.tasks[0]
+	brief := j.view.Brief(t.claim, protocol.FirstRound)
+	check := vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples, Doubted: t.samples, Into: new(vote.Outputs)}
+	_ = j.epoch.checker.Run(ctx, []vote.Check{check}) // a sample with no result outvotes nothing
+	return ctx.Err()
+}
