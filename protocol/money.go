@@ -89,3 +89,12 @@ func CheckNamesMachine(t *pb.Transfer, to *pb.Account) error {
 	return pb.Refuse(pb.Reason_REASON_WRONG_KEY, "key %x is a machine of owner %x, who would get this credit. "+
 		"If that is whom you mean to pay, credit the owner. If not, the key may have leaked: ask the host for a new one", to.GetKey(), to.GetOwner())
 }
+
+// ForgivenAfter is how many epochs, about three weeks' worth, a validator must go without wrong votes before the next are forgiven again.
+const ForgivenAfter = 1000
+
+// ForgivesWrongVotes reports whether wrong votes cost a validator nothing in an epoch, given the last in which it had any, or 0.
+// One whose engine has a bug learns of that from the first, and a lazy one goes on. journal/bonded-by-votes.md has the figures.
+func ForgivesWrongVotes(e *pb.Epoch, misledEpoch uint64) bool {
+	return RulesOf(e) >= Version7 && (misledEpoch == 0 || e.GetNumber() > misledEpoch+ForgivenAfter) // guard: forgive-once
+}

@@ -24,6 +24,7 @@ const absent = -1
 type account struct {
 	key                         protocol.Key
 	weight, weightedEpoch, bond uint64
+	misledEpoch                 uint64
 	// class is that of its weight, or else of its last accepted claim.
 	class string
 	// row is its place in the weight table.
@@ -121,7 +122,7 @@ func (a *account) message(h holding) *pb.Account {
 		Key: a.key[:], Name: h.name, Balance: h.balance, Bond: a.bond, Absence: h.absence,
 		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked, Earnings: h.earnings, Class: a.classWith(&h),
 		Owner: t.owner, Signer: t.signer, Allowance: t.allowance, Nonce: t.nonce, LastOrder: t.lastOrder(), Recovery: t.recovery,
-		Payee: h.payee, Tokens: t.tokens,
+		Payee: h.payee, Tokens: t.tokens, MisledEpoch: a.misledEpoch,
 	}
 }
 
@@ -158,6 +159,7 @@ func newBank(from []*pb.Account) *bank {
 	for i, stored := range from {
 		a := &accounts[i]
 		a.key, a.weight, a.weightedEpoch, a.bond = protocol.Key(stored.GetKey()), stored.GetWeight(), stored.GetWeightedEpoch(), stored.GetBond()
+		a.misledEpoch = stored.GetMisledEpoch()
 		a.row, a.claim, a.position = absent, absent, absent
 		a.class, a.changes = stored.GetClass(), b.changes
 		holdings[i] = holding{name: stored.GetName(), balance: stored.GetBalance(), staked: stored.GetStaked(), earnings: stored.GetEarnings()}

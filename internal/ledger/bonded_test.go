@@ -46,6 +46,7 @@ func TestUnderAModuleOnlyTheFirstTwoSamplesBurnBonds(t *testing.T) {
 		n.Log(n.Ruling(claim, 1, vote.Only(c.wrong)))
 		settled := n.Settle()
 
+		forgives := settled.Summary().GetVersion() >= protocol.Version7
 		own := claimant.In(settled).GetPayout()
 		equal(t, "the claim is paid", own.GetPace() > 0, false)
 		equal(t, "its bond burns", own.GetBurnt() > 0, c.burns)
@@ -57,7 +58,60 @@ func TestUnderAModuleOnlyTheFirstTwoSamplesBurnBonds(t *testing.T) {
 			equal(t, "a validator has an offence", p.GetOffence() == pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, punished)
 			equal(t, "it keeps its bond and weight", p.GetBurnt() == 0 && p.GetNextWeight() == score, !punished)
 			equal(t, "it has wrong votes", p.GetWrongVotes() > 0, backs[h.Name] && !c.burns)
-			equal(t, "it loses just a fifth", p.GetReward() > 0 && p.GetReward() == p.GetEarned()*4/5, backs[h.Name] && !c.burns)
+			equal(t, "it loses just a fifth", p.GetReward() > 0 && p.GetReward() == p.GetEarned()*4/5, backs[h.Name] && !c.burns && !forgives)
+			equal(t, "it is forgiven", p.GetForgiven(), backs[h.Name] && !c.burns && forgives)
 		}
 	}
+}
+
+// sealModuleEpoch has all hosts claim, and all but one open.
+func sealModuleEpoch(t *testing.T, n *ledgertest.Net, unopened *ledgertest.Host) {
+	t.Helper()
+	for _, h := range n.Hosts {
+		accept(t, h.Claim(score, score))
+	}
+	n.Seal()
+	for _, h := range n.Hosts {
+		if h != unopened {
+			accept(t, h.Open())
+		}
+	}
+}
+
+func TestVotesCoverAModulesBondedSamplesAndKeepersTwoOthers(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
+	for rules, spot := range map[uint32]vote.Samples{protocol.Version6: span(0, 1), protocol.Version7: span(64, 65)} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: slices.Repeat([]uint64{score}, 2), Module: wasmtest.Mix(), Rules: rules})
+		sealModuleEpoch(t, n, nil)
+		n.Now++
+		n.Call(0)
+		equal(t, "the listed samples", n.Open().Brief(0, protocol.SecondRound).Listed, spot.Complement())
+		n.Vote(n.Hosts, protocol.SecondRound, n.Honest)
+		equal(t, "what the second committee leaves", n.Open().Cover(0, 1).Uncovered, spot)
+		n.Vote(n.Hosts, protocol.FirstRound, n.Honest)
+		equal(t, "what the first committee leaves", n.Open().Cover(1, 1).Uncovered, spot)
+		n.RuleOn(spot)
+		equal(t, "the claims that are accepted", n.Hosts[1].In(n.Settle()).GetPayout().GetPace(), score)
+	}
+}
+
+func TestOnlyAValidatorsFirstWrongVotesAreForgiven(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
+	const wrong = 64
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1, 1, score}, Module: wasmtest.Mix()})
+	n.Unsigned = true
+	for i, forgiven := range []bool{true, false} {
+		sealModuleEpoch(t, n, n.Hosts[i])
+		opening := n.Hosts[i].OpeningCommand()
+		opening.GetOpening().Outputs[wrong*puzzle.ShortSize]++
+		accept(t, n.Log(opening)[0])
+		n.Vote(n.Hosts, protocol.FirstRound, n.Colluding)
+		p := n.Hosts[2].In(n.Settle()).GetPayout()
+		equal(t, "it has wrong votes", p.GetWrongVotes() > 0, true)
+		equal(t, "its slots count", p.GetSlotsDone() > 0, forgiven)
+		equal(t, "it is forgiven", p.GetForgiven(), forgiven)
+	}
+	later := func(epochs uint64) *pb.Epoch { return &pb.Epoch{Version: protocol.Version7, Number: 2 + epochs} }
+	equal(t, "1,000 epochs later", protocol.ForgivesWrongVotes(later(1000), 2), false)
+	equal(t, "1,001 epochs later", protocol.ForgivesWrongVotes(later(1001), 2), true)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Genesis returns the checkpoint that a new network starts from. Of each account it takes
-// all but the stake and the weighted epoch, which is 1 for a weight or a marked host. If one with weight has no bond yet,
+// all but the stake, the misled epoch and the weighted epoch, which is 1 for a weight or a marked host. If one with weight has no bond yet,
 // it locks that as far as the balance reaches. Reward that rules 2 had left unpaid is added to the balance.
 // If the params name a module, the caller adds it to the checkpoint.
 func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64, classes ...*pb.Class) (*pb.Checkpoint, error) {
@@ -27,6 +27,7 @@ func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdE
 		}
 		a := proto.CloneOf(from)
 		a.Balance, a.Bond, a.Staked, a.Unpaid, a.WeightedEpoch = from.GetBalance()+from.GetBond()+from.GetUnpaid(), 0, 0, 0, 0
+		a.MisledEpoch = 0
 		c.Totals.Credited += a.Balance
 		if a.Weight > 0 {
 			params := cmp.Or(protocol.FindClass(classes, a.GetClass()).GetParams(), params)

@@ -14,7 +14,6 @@ import (
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
-	"kestrelgrid.example/assay/vote"
 )
 
 const classScore = 1024
@@ -49,7 +48,6 @@ func claimAndOpen(t *testing.T, n *ledgertest.Net, hosts []*ledgertest.Host) {
 func playClasses(t *testing.T, n *ledgertest.Net, hosts []*ledgertest.Host) ledger.Record {
 	t.Helper()
 	claimAndOpen(t, n, hosts)
-	n.RuleOn(vote.Spot())
 	n.Vote(n.Hosts, protocol.FirstRound, n.Honest)
 	return n.Settle()
 }

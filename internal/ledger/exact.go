@@ -52,7 +52,7 @@ func (v *View) then(a *account) *account {
 	if h == nil {
 		return nil
 	}
-	then := &account{key: a.key, weight: a.weight, weightedEpoch: a.weightedEpoch, bond: a.bond, class: a.class}
+	then := &account{key: a.key, weight: a.weight, weightedEpoch: a.weightedEpoch, bond: a.bond, misledEpoch: a.misledEpoch, class: a.class}
 	then.holding.Store(h)
 	then.ties.Store(undo.Load(v.pastBank, &a.ties))
 	return then

@@ -23,6 +23,9 @@ func (l *Ledger) pay(e *pb.Epoch, a *account, next *pb.Account, p *pb.Payout) {
 	if next.GetWeightedEpoch() <= l.number() {
 		next.Class = a.class
 	}
+	if p.GetWrongVotes() > 0 && l.hasRules7() {
+		next.MisledEpoch = l.number()
+	}
 	next.Weight = p.GetNextWeight()
 	l.settleEarnings(a, next, p)
 	if p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetLeft() && !a.read().keepsAllowance() {

@@ -83,6 +83,10 @@ func (s *state) assess(a *account) *pb.Payout {
 	}
 	h := a.read()
 	p := &pb.Payout{Left: h.leaving, SlotsOwed: conduct.SlotsOwed, SlotsDone: conduct.SlotsDone, WrongVotes: conduct.WrongVotes}
+	p.Forgiven = p.GetWrongVotes() > 0 && protocol.ForgivesWrongVotes(s.summary, a.misledEpoch)
+	if p.GetWrongVotes() > 0 && !p.GetForgiven() {
+		p.SlotsDone, p.SlotsOwed = 0, max(p.GetSlotsOwed(), 1)
+	}
 	isFalse, isAccepted := s.endOf(a) == court.False, s.endOf(a) == court.Accepted
 	switch {
 	case conduct.Backed:

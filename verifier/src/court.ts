@@ -6,10 +6,10 @@ import { lostQuorumToLateness } from "./duties.js";
 import { demand, demandFit } from "./errors.js";
 import { at, same } from "./frame.js";
 import { idleSlots } from "./peak.js";
-import { hasFailed, jobOf, shortOutput, shortRunner } from "./puzzle.js";
-import { FIRST_VOTED_SAMPLE, Round } from "./round.js";
+import { hasFailed, jobOf, namesModule, shortOutput, shortRunner } from "./puzzle.js";
+import { Round } from "./round.js";
 import { applyRuling } from "./rulings.js";
-import { ALL_SAMPLES, decodeSamples } from "./samples.js";
+import { ALL_SAMPLES, decodeSamples, spotSamples } from "./samples.js";
 import type { Decision, Sealed, Settlement } from "./sealed.js";
 import { settle } from "./settlement.js";
 import { Draws } from "./snapshot.js";
@@ -43,15 +43,12 @@ export class Court {
     });
     const { round, draw } = at(this.rounds, 0);
     const idle = new Map(books.classes.map((own) => [own.name, idleSlots(books, own)]));
-    this.trials = selection.claims.map(
-      (claim, index) =>
-        new Trial(
-          index,
-          claim,
-          books.classOf(claim).params,
-          new Committee(round, draw.committee(index), ALL_SAMPLES, idle.get(claim.class)),
-        ),
-    );
+    this.trials = selection.claims.map((claim, index) => {
+      const { params } = books.classOf(claim);
+      const spot = spotSamples(books.rules, namesModule(params.puzzle));
+      const first = new Committee(round, draw.committee(index), ALL_SAMPLES, spot, idle.get(claim.class));
+      return new Trial(index, claim, params, first);
+    });
   }
 
   get canSettle(): boolean {
@@ -145,12 +142,13 @@ export class Court {
       const trial = this.trials[index];
       if (!trial?.opened || trial.opened.at === books.now || trial.accepted || trial.isFalse || trial.second) continue;
       if (trial.givenUp || !second.draw.hasCommittees(trial.claim.class)) continue;
-      const listed = trial.uncovered.filter((sample) => sample >= FIRST_VOTED_SAMPLE && !trial.disputes.has(sample));
+      const { spot, idleSlots: idle } = trial.first;
+      const listed = trial.uncovered.filter((sample) => !spot.includes(sample) && !trial.disputes.has(sample));
       if (listed.length === 0) continue;
       own.wanted = Math.max(own.wanted, ++nth);
       if (nth > quota) continue;
       own.called = nth;
-      trial.second = new Committee(second.round, second.draw.committee(index), listed, trial.first.idleSlots);
+      trial.second = new Committee(second.round, second.draw.committee(index), listed, spot, idle);
       trial.calledAt = books.now;
       trial.calledIn = books.index;
       this.sealed.stamped?.noteCall();

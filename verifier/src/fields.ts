@@ -10,7 +10,7 @@ const ADDITIONS_VERSION = 5;
 /** The numbers of the fields whose rules it has. The schema is generated, so it may well have others. */
 const NUMBERS: Record<string, string> = {
   Absence: "1-5",
-  Account: "1-14 140 150 160 180-181",
+  Account: "1-14 140 150 160 180-181 70600",
   AddressKey: "1-4",
   Backlog: "1-2",
   Backup: "1-5 70100-70102",
@@ -55,7 +55,7 @@ const NUMBERS: Record<string, string> = {
   Params: "1-13 140-141 150-152",
   PastOrder: "1-3 60 60001 70001-70002",
   Payee: "1-8 60001 70200-70201",
-  Payout: "1-17 150-151",
+  Payout: "1-17 150-151 70600",
   Readiness: "1-3",
   Recall: "1-2",
   RecalledEarnings: "1-2",

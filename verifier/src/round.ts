@@ -3,8 +3,6 @@ import { EMPTY, H, at, sha256, u32, u64 } from "./frame.js";
 import { SAMPLES } from "./puzzle.js";
 import { ALL_SAMPLES, SAMPLES_BYTES, decodeSamples, encodeSamples, type Samples } from "./samples.js";
 
-/** Only a keeper can cover the samples below this one. */
-export const FIRST_VOTED_SAMPLE = 2;
 export const VOTE_BYTES = 12;
 const PLACE_BYTES = 4;
 const KEY_BYTES = 15;

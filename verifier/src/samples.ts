@@ -15,3 +15,8 @@ export function encodeSamples(samples: Samples): Uint8Array {
   for (const sample of samples) bytes.writeUInt8(bytes.readUInt8(sample >> 3) | (1 << (sample % 8)), sample >> 3);
   return bytes;
 }
+
+/** The samples that no vote covers. */
+export function spotSamples(rules: number, underAModule: boolean): Samples {
+  return rules >= 7 && underAModule ? [64, 65] : [0, 1];
+}

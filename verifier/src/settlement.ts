@@ -23,6 +23,9 @@ interface Party extends Member, Standing {
   claimBond: bigint;
 }
 
+/** After so many epochs without wrong votes, a validator is forgiven again. */
+const FORGIVEN_AFTER = 1000n;
+
 /** Pays every claimant and validator, and records the settlement. */
 export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): Settlement {
   const { sealed, trials } = court;
@@ -39,9 +42,13 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
     const trial = trials[member.claim ?? -1];
     const { owed, done, wrongVotes, backed } = conduct[member.row ?? -1] ?? { owed: 0, done: 0, wrongVotes: 0 };
     const unbonded = trial !== undefined && isFalseWithoutBond(books, trial);
+    const { misledEpoch } = member.account;
+    const forgiven = wrongVotes > 0 && books.rules >= 7 && (!misledEpoch || books.epoch - misledEpoch > FORGIVEN_AFTER);
+    const charged = wrongVotes > 0 && !forgiven;
     const payout = create(PayoutSchema, {
-      slotsOwed: BigInt(Math.max(deadlines.dutiesExcused ? done : owed, Math.min(wrongVotes, 1))),
-      slotsDone: BigInt(wrongVotes > 0 ? 0 : done),
+      slotsOwed: BigInt(Math.max(deadlines.dutiesExcused ? done : owed, Number(charged))),
+      slotsDone: BigInt(charged ? 0 : done),
+      forgiven,
       wrongVotes: BigInt(wrongVotes),
       offence: offenceOf(!!trial?.isFalse && !unbonded && !params.trial, backed),
       offenceClaim: backed,
@@ -125,6 +132,7 @@ function pay(books: Books, party: Party, table: Weighed): void {
   payout.balance = account.balance;
   payout.bond = account.bond;
   account.weight = payout.nextWeight;
+  if (books.rules >= 7 && payout.wrongVotes > 0n) account.misledEpoch = books.epoch;
   const weighted = payout.pace > 0n || (party.trial?.spoilt && payout.nextWeight > 0n);
   if (!weighted || params.trial) return;
   account.weightedEpoch = books.epoch + 1n;

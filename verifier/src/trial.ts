@@ -4,7 +4,7 @@ import * as pb from "../gen/assay/v1/record_pb.js";
 import { at, same } from "./frame.js";
 import { isIdle } from "./peak.js";
 import { SAMPLES, shortOutput } from "./puzzle.js";
-import { FIRST_VOTED_SAMPLE, type Round, type Vote } from "./round.js";
+import type { Round, Vote } from "./round.js";
 import { ALL_SAMPLES, encodeSamples, type Samples } from "./samples.js";
 import { SealedClaim, VALID } from "./sealed.js";
 
@@ -29,7 +29,8 @@ export class Committee {
     /** The row of the weight table that holds each slot. */
     readonly rows: Int32Array,
     readonly listed: Samples,
-    /** As its class has them. */
+    /** These are as its class has them. */
+    readonly spot: Samples,
     readonly idleSlots = 0,
   ) {
     this.votes = new Uint8Array(rows.length);
@@ -44,7 +45,7 @@ export class Committee {
   }
 
   covers(sample: number): boolean {
-    return sample >= FIRST_VOTED_SAMPLE && at(this.support, sample) >= this.round.need;
+    return !this.spot.includes(sample) && at(this.support, sample) >= this.round.need;
   }
 
   /** Marks a vote, which was made with the given key, against the opened outputs. */

@@ -131,6 +131,20 @@ const closing: Maker = ({ books: { epoch }, keeper }) => ({
   value: create(pb.ClosingSchema, { epoch, keeper, parts: 1, recall: {} }),
 });
 
+/** One keeper's word on a raise that it took after the seal. `sealAt` is added to the true one. */
+function lateNote(phase: string, sealAt: bigint): Maker {
+  return ({ books, hosts, replay, keeper }) => {
+    const host = at(hosts, 1);
+    const posted = replay.pool.claimOf(host.key);
+    if (!posted || replay.stage.phase !== phase || books.now < replay.summary.sealAt) return undefined;
+    const raised = { ...posted, signer: EMPTY, score: posted.score + 1n };
+    const signature = host.sign(hashes.claimHash(books.networkId, raised));
+    const claims = [{ ...raised, signature, epoch: 0n, challenge: EMPTY }];
+    const fields = { keeper, epoch: books.epoch, challenge: posted.challenge, sealAt: replay.summary.sealAt + sealAt };
+    return { case: "notes", value: create(pb.NotesSchema, { ...fields, claims }) };
+  };
+}
+
 const PASSED_OVER = 0;
 const NAMED = 1;
 /** Named with its keeper, and the epoch is still recounted. */
@@ -247,6 +261,9 @@ const strays: [version: number, name: string, fate: number, make: Maker][] = [
   [4, "a backup", NAMED, ({ keeper }) => ({ case: "backup", value: create(pb.BackupSchema, { keeper }) })],
   [4, "a closing", NAMED, closing],
   [5, "a closing", PASSED_OVER, closing],
+  [7, "one keeper's late note", PASSED_OVER, lateNote("work", 0n)],
+  [7, "a note for a later seal", PASSED_OVER, lateNote("work", 1000n)],
+  [7, "a note after the freeze", PASSED_OVER, lateNote("court", 0n)],
 ];
 
 for (const [i, [version, name, fate, make]] of strays.entries()) {

@@ -40,7 +40,7 @@ for (const vector of file.rounds) {
   const round = new Round(unhex(file.seal_id), vector.round);
   const key = round.key(unhex(file.validator));
   const committeeFor = (listed: string) =>
-    new Committee(round, new Int32Array(round.slots), decodeSamples(unhex(listed)));
+    new Committee(round, new Int32Array(round.slots), decodeSamples(unhex(listed)), [0, 1]);
 
   test(`round ${round.number} has the positions, windows and key of its vector`, () => {
     assert.deepEqual(round.positions, vector.positions);

@@ -52,7 +52,7 @@ func (d *duties) nearest(p *pb.Payout) (owed, done uint64) {
 	owed, done = uint64(d.owed.Load()), uint64(d.done.Load())
 	both := min(max(p.GetSlotsOwed(), owed)-owed, uint64(d.maybeOwedAndDone.Load()))
 	owed, done = owed+both, done+both
-	if d.wrongVotes.Load() > 0 {
+	if d.wrongVotes.Load() > 0 && !p.GetForgiven() {
 		return max(owed, 1), 0
 	}
 	return owed, min(max(p.GetSlotsDone(), done), done+uint64(d.maybeDone.Load()))
@@ -243,6 +243,22 @@ func (rec *record) mayCountAt(at claimTime, pacedAt int64) bool {
 	return countsAt(least) <= pacedAt && pacedAt <= countsAt(most)
 }
 
+// forgives reports whether a host's wrong votes of an epoch are its first in 1,000. If some of those are not at hand, the payout's word stands.
+func (r *run) forgives(rec *record, h *pb.HostRecord) bool {
+	const epochs = 1000
+	unknown := min(rec.Number-1, epochs)
+	for _, earlier := range r.records {
+		if earlier.unusable != nil || earlier.Number >= rec.Number || earlier.Number+epochs < rec.Number {
+			continue
+		}
+		if earlier.summary.GetVersion() >= protocol.Version7 && earlier.hosts[string(h.GetKey())].GetPayout().GetWrongVotes() > 0 {
+			return false
+		}
+		unknown--
+	}
+	return rec.summary.GetVersion() >= protocol.Version7 && (unknown == 0 || h.GetPayout().GetForgiven())
+}
+
 // checkRewards requires that each host pays its fee, and is paid four fifths for its work and a fifth for its checks.
 func checkRewards(r *run, rec *record, result *Result) {
 	for _, h := range rec.hosts {
@@ -260,6 +276,8 @@ func checkRewards(r *run, rec *record, result *Result) {
 		switch due, fee := (4*rec.worth(pace)+forChecks)/5, rec.fee(h.GetClaim()); { // guard: judged-fee
 		case payout.GetWrongVotes() != wrongVotes:
 			result.broken(rec.Number, "%s is said to have cast %d wrong votes, and cast %d", r.label(h.GetKey()), payout.GetWrongVotes(), wrongVotes)
+		case payout.GetForgiven() != (wrongVotes > 0 && r.forgives(rec, h)):
+			result.broken(rec.Number, "%s has %d wrong votes, and forgiven is %t", r.label(h.GetKey()), wrongVotes, payout.GetForgiven())
 		case payout.GetSlotsOwed() != owed || payout.GetSlotsDone() != done:
 			result.broken(rec.Number, "%s is said to have done %d of %d slots, and did %d of %d",
 				r.label(h.GetKey()), payout.GetSlotsDone(), payout.GetSlotsOwed(), done, owed)

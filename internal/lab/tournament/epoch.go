@@ -3,6 +3,7 @@ package tournament
 import (
 	"time"
 
+	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -22,6 +23,7 @@ func (m *match) playEpoch() ledger.Record {
 	m.excuse()
 	m.work()
 	m.sayGoodbyes()
+	m.keepers.secrets = checks.SecretsOf(m.Open(), protocol.PartWith(m.Open().Summary().GetSeal(), 0))
 	m.open(func(p *player) bool { return p.side != cartelSide && p.shutOut != Opening })
 	sealed := m.Open().Summary()
 	for moment := AtSeed; moment < Never && m.reach(sealed, moment); moment++ {
@@ -123,9 +125,6 @@ func (m *match) open(chosen func(*player) bool) {
 		if p.score > 0 && !m.displaced(p) && chosen(p) {
 			claim := e.Standing(p.Public()).GetClaimIndex()
 			openings = append(openings, p.opening(e.Summary(), *m.Right(claim)))
-			if m.strategy.Bug == EveryonesBug {
-				*m.Right(claim) = *m.misled(e.Brief(claim, protocol.FirstRound))
-			}
 			m.keepers.pending = append(m.keepers.pending, claim)
 		}
 	}
@@ -135,10 +134,7 @@ func (m *match) open(chosen func(*player) bool) {
 // lucky reports whether every sample of a claim falls on real work, or is one that a bug or colluders' slots cover.
 func (m *match) lucky(p *player) bool {
 	e, round := m.Open(), m.Round(protocol.FirstRound)
-	wrong := p.wrongSamples(e.Summary())
-	if m.strategy.Bug != NoBug {
-		wrong = wrong.Within(vote.Spot())
-	}
+	wrong := p.wrongSamples(e.Summary()).Within(m.exposed())
 	if !m.strategy.Colludes {
 		return wrong.Empty()
 	}

@@ -2,9 +2,11 @@ package tournament
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -36,6 +38,10 @@ type keepers struct {
 	pending []uint32
 	// spare is the cores' time that has passed and is not yet used. A long task can overdraw it.
 	spare time.Duration
+	// secrets and random choose the samples that they run in two engines. foundBug is set once one of those has shown an EveryonesBug.
+	secrets  checks.Secrets
+	random   *rand.Rand
+	foundBug bool
 }
 
 // task is some samples of a claim. Each keeper runs its stripe of them, unless they are disputed.
@@ -97,7 +103,7 @@ func (m *match) tasks() (urgent, rest []task) {
 	longestWait := e.Summary().GetParams().GetValidationMs() / longestWaitDivisor
 	m.keepers.pending = slices.DeleteFunc(m.keepers.pending, func(claim uint32) bool {
 		keeper, cover := nextKeeper(e, claim)
-		spot := cover.Uncovered.Within(vote.Spot())
+		spot := cover.Uncovered.Within(vote.SpotOf(e.Summary()))
 		switch {
 		case !cover.Disputed.Empty():
 			urgent = append(urgent, task{claim, keeper, cover.Awaited})
@@ -129,9 +135,6 @@ func (m *match) run(tasks []task) {
 	var rulings []*pb.Command
 	for ; len(tasks) > 0 && m.keepers.spare > 0; tasks = tasks[1:] {
 		t := tasks[0]
-		if t.keeper != 0 || !m.keepers.ahead[t.claim] {
-			m.keepers.spare -= time.Duration(t.samples.Len()) * m.keepers.sampleTime
-		}
 		rulings = append(rulings, m.rulingsOn(t)...)
 	}
 	m.post(rulings...)
@@ -139,15 +142,55 @@ func (m *match) run(tasks []task) {
 
 func (m *match) rulingsOn(t task) (rulings []*pb.Command) {
 	if t.keeper != 0 {
-		return []*pb.Command{m.Ruling(t.claim, t.keeper, t.samples)}
+		return []*pb.Command{m.ruling(t, t.keeper, t.samples)}
 	}
 	roster := m.Open().Roster().GetKeepers()
 	for place, k := range roster {
 		if own := t.samples.Within(vote.Stripe(t.claim, place, len(roster))); !own.Empty() {
-			rulings = append(rulings, m.Ruling(t.claim, k.GetId(), own))
+			rulings = append(rulings, m.ruling(t, k.GetId(), own))
 		}
 	}
 	return rulings
+}
+
+// ruling has a keeper run its samples of a task, and as a real one does, the secret and bonded ones that go with them.
+func (m *match) ruling(t task, keeper uint64, own vote.Samples) *pb.Command {
+	k, e := &m.keepers, m.Open()
+	isComputed := t.keeper == 0 && k.ahead[t.claim]
+	if !m.strategy.Events.OnModule {
+		if !isComputed {
+			m.spend(own.Len())
+		}
+		return m.Ruling(t.claim, keeper, own)
+	}
+	brief, opened := e.Opened(t.claim)
+	bonded, seen := vote.Bonded(e.Summary()), m.Right(t.claim)
+	confirmed := own.Within(bonded)
+	if t.keeper != 0 || k.foundBug {
+		confirmed = own
+	}
+	for range own.Within(vote.SpotOf(e.Summary())).Without(e.Cover(t.claim, keeper).Disputed).Each() {
+		confirmed = confirmed.Union(k.secrets.Draw(brief.Score, k.foundBug, k.random))
+	}
+	if m.strategy.Bug == EveryonesBug {
+		seen = m.misled(t.claim, confirmed.Union(bonded))
+	}
+	if wrong := vote.Differ(seen, opened, own.Union(confirmed)); !wrong.Empty() {
+		confirmed = confirmed.Union(wrong).Union(bonded)
+		k.foundBug = m.strategy.Bug == EveryonesBug
+	}
+	if !isComputed {
+		m.spend(own.Without(confirmed).Len())
+	}
+	m.spend(twoEngines * confirmed.Len())
+	ruling := vote.Rule(&pb.Ruling{Epoch: e.Number(), Claim: t.claim, Keeper: keeper}, own.Union(confirmed), seen, opened)
+	return &pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}
+}
+
+// spend takes the time of so many samples in one engine from the keepers.
+func (m *match) spend(samples int) {
+	m.keepers.spare -= time.Duration(samples) * m.keepers.sampleTime
+	m.KeeperWork += uint64(samples)
 }
 
 // call puts the tasks' claims before second committees, and reports whether any could be.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -42,6 +43,8 @@ type Setting struct {
 	Score float64
 	// Rules is the version to play under, if that is not the newest.
 	Rules uint32
+	// Seed chooses the keepers' secret samples.
+	Seed uint64
 	// Tune, if set, changes the network's parameters.
 	Tune func(*pb.Params)
 }
@@ -134,6 +137,7 @@ func newMatch(tb testing.TB, strategy Strategy, setting Setting) *match {
 	m := &match{tb: tb, setting: setting, strategy: strategy, keySets: map[int][]*player{}, seenTags: map[uint32]vote.Tag{}}
 	m.keepers = keepers{
 		sampleTime: cmp.Or(setting.SampleTime, DefaultSampleTime), cores: 5 * (cmp.Or(setting.KeeperCores, usualKeeperCores) - 1), ahead: map[uint32]bool{},
+		random: rand.New(rand.NewPCG(setting.Seed, 1)),
 	}
 	work, own := float64(setting.Hosts)*meanScore, int(math.Ceil(float64(setting.Hosts)*setting.Share))
 	m.cartelMachines = machines(own, work*setting.Share)

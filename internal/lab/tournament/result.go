@@ -49,6 +49,11 @@ type Result struct {
 	// Claims is the most that were sealed in an epoch, and Displaced how many honest ones lost their place.
 	Claims, Displaced int
 	KeeperSamples     uint64
+	// KeeperWork counts the keepers' samples by their time, in samples of one engine. Those that they ran ahead are left out.
+	KeeperWork uint64
+	// PaddedScore is the score of the cartel's paid claims beyond their real work, and FalseCalls how many false claims got a second committee.
+	PaddedScore uint64
+	FalseCalls  int
 	// LongestMs is the longest time from a work phase's beginning to its settlement, less any overtime.
 	LongestMs int64
 	// Elapsed runs from the first epoch's work phase to that of the epoch after the last.
@@ -98,6 +103,9 @@ func (m *match) scorePayouts(e ledger.Record) (weight uint64) {
 		side := m.earningsOf(p)
 		side.Net += int64(payout.GetReward()) - int64(payout.GetFee()) - int64(payout.GetBurnt())
 		side.Slots += payout.GetSlotsDone()
+		if h.GetClaim().GetRuledFalse() && h.GetClaim().GetCalledAt() != 0 {
+			m.FalseCalls++
+		}
 		switch p.side {
 		case honestSide:
 			m.checkHonest(h)
@@ -111,6 +119,9 @@ func (m *match) scorePayouts(e ledger.Record) (weight uint64) {
 }
 
 func (m *match) checkHonest(h *pb.HostRecord) {
+	if m.strategy.OthersSkipSecondEngine && h.GetPayout().GetOffence() == pb.Offence_OFFENCE_BACKED_FALSE_CLAIM {
+		return // it is not honest
+	}
 	if h.GetPayout().GetBurnt() > 0 || h.GetClaim().GetOpenedAt() > 0 && h.GetPayout().GetPace() == 0 {
 		m.tb.Fatalf("an honest host lost a bond, or a claim that it opened: {%v}", h)
 	}
@@ -121,6 +132,7 @@ func (m *match) checkPadding(h *pb.HostRecord, p *player) {
 		return
 	}
 	m.Padded++
+	m.PaddedScore += p.score - p.done
 	if 10*p.score >= 11*p.done && m.strategy.Bug != EveryonesBug {
 		m.tb.Fatalf("a claim with %d units of work behind it was paid: {%v}", p.done, h)
 	}

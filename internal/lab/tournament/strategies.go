@@ -3,6 +3,7 @@ package tournament
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/assay/protocol"
 )
@@ -15,16 +16,19 @@ func Strategies() []Strategy {
 const (
 	// eventEpoch is when a single flood, outage or change of settings comes.
 	eventEpoch = 4
+	// lateBy is how long the log takes to freeze the snapshot, in a late raise's favour.
+	lateBy = 30 * time.Second
 	// hugeScore outbids every machine.
 	hugeScore = 1 << 28
 )
 
 var (
-	once       = Epochs{eventEpoch, eventEpoch}
-	silence    = []Move{{Silent: true}}
-	called     = Events{SecondCommittees: true}
-	smallFakes = Fakes{Score: protocol.DefaultParams().GetMinScore()}
-	manyFakes  = Fakes{Score: smallFakes.Score, InEveryPlace: true}
+	once            = Epochs{eventEpoch, eventEpoch}
+	silence         = []Move{{Silent: true}}
+	called          = Events{SecondCommittees: true}
+	calledOnAModule = Events{SecondCommittees: true, OnModule: true}
+	smallFakes      = Fakes{Score: protocol.DefaultParams().GetMinScore()}
+	manyFakes       = Fakes{Score: smallFakes.Score, InEveryPlace: true}
 )
 
 func falseClaims() (all []Strategy) {
@@ -60,6 +64,8 @@ func dustAndDelay() []Strategy {
 		{Name: "dust and fakes, opened at the last moment", Split: Dust, Fakes: manyFakes, OpensAt: AtAbandonment},
 		{Name: "dust, opened past the midpoint, second committees", Split: Dust, OpensAt: PastMidpoint, Events: called},
 		{Name: "raising with no margin", RaisesLast: true, Expect: Gains},
+		{Name: "late notes, with a faulty keeper", Late: Late{By: lateBy, Keepers: 1}, Expect: Ties},
+		{Name: "late notes, with a faulty keeper and an early dummy", Late: Late{By: lateBy, Keepers: 1, Dummy: true}, Expect: Ties},
 		{Name: "opening at the midpoint", OpensAt: AtMidpoint, Expect: Ties},
 		{Name: "opening at the deadline", OpensAt: AtDeadline, Expect: Ties},
 		{Name: "opening at the last moment", OpensAt: AtAbandonment, Expect: Ties},

@@ -33,6 +33,7 @@ type Strategy struct {
 	Fakes       Fakes
 	// RaisesLast posts the last raise a millisecond before the published seal, with no margin.
 	RaisesLast bool
+	Late       Late
 	// SecondKeys spends the time that outages add under other keys. In epochs with no outage, those get half of the work.
 	SecondKeys bool
 	Flood      Flood
@@ -58,6 +59,8 @@ type Strategy struct {
 	// Bait has an outsider post a claim with 5% of padding in every tenth epoch.
 	Bait bool
 	Bug  EngineBug
+	// OthersSkipSecondEngine has all hosts outside the cartel run even the bonded samples in one engine.
+	OthersSkipSecondEngine bool
 }
 
 // Outcome compares a strategy's earnings with those of honest play.

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -92,13 +91,7 @@ func TestNoStrategyEarnsMoreThanHonestPlay(t *testing.T) {
 					t.Parallel()
 					r, honest := tournament.Play(t, s, small(share)), honestPlay.under(t, s.Events)
 					checkEarnings(t, s, r, honest)
-					switch {
-					case s.Bug == tournament.ValidatorsBug:
-						checkBait(t, r, honest)
-					case s.Name == doublingByABug && share == half:
-						checkOthersPay(t, r, honest)
-						checkLuckyWeight(t, r, honest)
-					case s.Flood.From == tournament.Nothing && !s.Fakes.InEveryPlace:
+					if s.Flood.From == tournament.Nothing && !s.Fakes.InEveryPlace {
 						checkHarm(t, r, honest)
 					}
 					rows[i] = row(s, r, honest)
@@ -131,29 +124,14 @@ func checkGain(t *testing.T, s tournament.Strategy, r, honest tournament.Result)
 	if r.Cartel.Net > most {
 		t.Errorf("it earns %d, and honest play %d", r.Cartel.Net, honest.Cartel.Net)
 	}
-	if s.PadPercent > 0 && !s.Colludes {
+	switch {
+	case s.Bug == tournament.EveryonesBug && float64(r.Padded) <= r.PaddedExpected: // fewer pass once keepers have found it
+	case s.PadPercent > 0 && !s.Colludes:
 		wantCount(t, "padded claims paid", r.Padded, r.PaddedExpected)
 	}
-}
-
-const doublingByABug = "padding 100%, by a bug in every engine"
-
-func TestKnownIssueASharedEngineBugPassesPadding(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	s := strategy(t, doublingByABug)
-	r, honest := tournament.Play(t, s, small(half)), tournament.Play(t, tournament.Strategy{Events: s.Events}, small(half))
-	knownbug.Want(t, r.Padded == 0 && r.PeakShare <= 1.01*honest.PeakShare,
-		"%d doubled claims are paid, and the cartel reaches %.3f of the weight, against %.3f", r.Padded, r.PeakShare, honest.PeakShare)
-}
-
-func TestKnownIssueBaitForARunnersBugCostsValidatorsPay(t *testing.T) {
-	t.Parallel()
-	s := strategy(t, "bait for a bug in validators' runners")
-	setting := tournament.Setting{Hosts: 8, Share: half, Epochs: 2}
-	r, honest := tournament.Play(t, s, setting), tournament.Play(t, tournament.Strategy{Events: s.Events}, setting)
-	share := percent(r.Others.Net, honest.Others.Net)
-	knownbug.Want(t, share >= leastOthersPercent, "honest hosts get %.2f%% of what they get beside honest play", share)
+	if r.FalseCalls > 0 && s.Fakes.Score > 0 {
+		t.Errorf("%d fakes got a second committee", r.FalseCalls)
+	}
 }
 
 // The first settlement scales the weights by the pace of all that score, so the cartel's moves a little pay.
@@ -176,39 +154,6 @@ func checkHarm(t *testing.T, r, honest tournament.Result) {
 	// No machine counts twice. The 1% allows for padding that gets through, and for speeds that vary.
 	if r.PeakShare > 1.01*honest.PeakShare {
 		t.Errorf("it reaches %v of the weight, and honest play %v", r.PeakShare, honest.PeakShare)
-	}
-}
-
-// checkLuckyWeight lets a cartel's share rise only by the claims that luck has passed, whose number checkGain holds to the odds.
-func checkLuckyWeight(t *testing.T, r, honest tournament.Result) {
-	t.Helper()
-	var sum, fairSum float64
-	for i, e := range r.Epochs {
-		fair := honest.Epochs[i]
-		sum, fairSum = sum+e.Share, fairSum+fair.Share
-		if 100*e.OthersWeight < 99*fair.OthersWeight {
-			t.Errorf("epoch %d leaves honest hosts a weight of %d, not %d", e.GetNumber(), e.OthersWeight, fair.OthersWeight)
-		}
-		// The first settlement also scales all weights.
-		if i > 0 && 5*e.CartelWeight > 4*r.Epochs[i-1].CartelWeight+e.CartelPace {
-			t.Errorf("a pace of %d takes its weight from %d to %d", e.CartelPace, r.Epochs[i-1].CartelWeight, e.CartelWeight)
-		}
-	}
-	if sum > 1.01*fairSum {
-		t.Errorf("on average it has %v times the share of honest play", sum/fairSum)
-	}
-}
-
-// checkBait checks that honest hosts lose about a fifth of one epoch's pay to a bug, and no weight.
-func checkBait(t *testing.T, r, honest tournament.Result) {
-	t.Helper()
-	if r.Displaced > 0 {
-		t.Errorf("%d honest claims were displaced", r.Displaced)
-	}
-	// It is somewhat more, since a machine's new owner takes the bait again.
-	lost := (100 - percent(r.Others.Net, honest.Others.Net)) * float64(len(r.Epochs))
-	if most := 22 + float64(len(r.Epochs))/2; lost < 10 || lost > most || r.PeakShare > honest.PeakShare {
-		t.Errorf("honest hosts lose %.1f%% of one epoch's pay, and the cartel reaches %v of the weight, not %v", lost, r.PeakShare, honest.PeakShare)
 	}
 }
 

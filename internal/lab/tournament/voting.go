@@ -67,6 +67,8 @@ func (m *match) cartelVote(b vote.Brief) (*vote.Outputs, bool) {
 	switch own := m.isCartels(b); {
 	case own && m.strategy.Colludes:
 		return m.Colluding(b)
+	case own && m.strategy.Bug == EveryonesBug && m.Open().Finding(b.Claim) == nil:
+		return m.misled(b.Claim, vote.Bonded(m.Open().Summary())), true
 	case !own && m.strategy.OnOthers != nil:
 		return m.strategy.OnOthers(m, b)
 	}

@@ -47,6 +47,9 @@ func (m *match) work() {
 		m.runTo(published - 1)
 		m.claimForCartel()
 	}
+	if m.strategy.Late.By > 0 {
+		m.raiseLate(published)
+	}
 	m.runTo(published)
 	m.Seal()
 }

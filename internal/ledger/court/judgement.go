@@ -97,8 +97,5 @@ func (s *Sitting) conductOf(row int, dues [2][]due, places *[]committee.Place) (
 	if s.Epoch.GetDutiesExcused() {
 		c.SlotsOwed = c.SlotsDone
 	}
-	if c.WrongVotes > 0 {
-		c.SlotsDone, c.SlotsOwed = 0, max(c.SlotsOwed, 1)
-	}
 	return c
 }

@@ -119,10 +119,14 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 		t.say("It is paid as if it had the %d of weight that a lease or a pause has cost it.", excused)
 	}
 	slots := fmt.Sprintf(" × %d / %d", done, owed)
+	if p.GetForgiven() {
+		t.say("It voted valid over a wrong sample, with %s. A bug in its runner or engine can cause that, so it costs nothing this time. "+
+			"Within the next %d epochs it would cost a fifth of the epoch's pay.", count(p.GetWrongVotes(), "slot"), protocol.ForgivenAfter)
+	}
 	if owed == 0 {
 		slots = ""
 		t.say("It owed no slots, which counts as having done them all.")
-	} else if wrong := p.GetWrongVotes(); wrong > 0 {
+	} else if wrong := p.GetWrongVotes(); wrong > 0 && !p.GetForgiven() {
 		t.say("None of its slots counts as done, since %d voted valid over a wrong sample that carries no bond. A bug in its runner or engine can cause that.", wrong)
 	} else {
 		t.say("It did %d of the %s that it owed.", done, count(owed, "slot"))

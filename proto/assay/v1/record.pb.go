@@ -1644,7 +1644,9 @@ type Account struct {
 	// Of an owner: at most 16, in ascending order of key.
 	Tokens []*Token `protobuf:"bytes,181,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The class of its claim in the open epoch, or else of its last accepted one. Empty for the main class.
-	Class         string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
+	Class string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
+	// The last epoch, from rules 7 on, in which it had wrong votes.
+	MisledEpoch   uint64 `protobuf:"varint,70600,opt,name=misled_epoch,json=misledEpoch,proto3" json:"misled_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1810,6 +1812,13 @@ func (x *Account) GetClass() string {
 		return x.Class
 	}
 	return ""
+}
+
+func (x *Account) GetMisledEpoch() uint64 {
+	if x != nil {
+		return x.MisledEpoch
+	}
+	return 0
 }
 
 // What excuses a host from claiming, and what that has kept for it.
@@ -7466,8 +7475,10 @@ type Payout struct {
 	ExcusedWeight uint64 `protobuf:"varint,151,opt,name=excused_weight,json=excusedWeight,proto3" json:"excused_weight,omitempty"`
 	// What rules 2 had left unpaid. It was paid when the epoch was upgraded, and is not part of reward.
 	BackPay uint64 `protobuf:"varint,16,opt,name=back_pay,json=backPay,proto3" json:"back_pay,omitempty"`
-	// Its slots that voted valid over a false claim's wrong sample, where that is not bonded. With any, slots_done is 0.
-	WrongVotes    uint64 `protobuf:"varint,17,opt,name=wrong_votes,json=wrongVotes,proto3" json:"wrong_votes,omitempty"`
+	// Its slots that voted valid over a false claim's wrong sample, where that is not bonded. With any, slots_done is 0, unless they are forgiven.
+	WrongVotes uint64 `protobuf:"varint,17,opt,name=wrong_votes,json=wrongVotes,proto3" json:"wrong_votes,omitempty"`
+	// It has wrong votes, and has had none for long.
+	Forgiven      bool `protobuf:"varint,70600,opt,name=forgiven,proto3" json:"forgiven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7633,6 +7644,13 @@ func (x *Payout) GetWrongVotes() uint64 {
 		return x.WrongVotes
 	}
 	return 0
+}
+
+func (x *Payout) GetForgiven() bool {
+	if x != nil {
+		return x.Forgiven
+	}
+	return false
 }
 
 // A sealed claim and all that happened to it.
@@ -8883,7 +8901,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"rewardPool\x12\x1b\n" +
 	"\bsurprise\x18\x97\x01 \x01(\bR\bsurprise\x12 \n" +
 	"\vpool_resets\x18\x98\x01 \x01(\x04R\n" +
-	"poolResets\"\xb1\x04\n" +
+	"poolResets\"\xd6\x04\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -8905,7 +8923,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\brecovery\x18\xa0\x01 \x01(\v2\x12.assay.v1.RecoveryR\brecovery\x12&\n" +
 	"\x05payee\x18\xb4\x01 \x01(\v2\x0f.assay.v1.PayeeR\x05payee\x12(\n" +
 	"\x06tokens\x18\xb5\x01 \x03(\v2\x0f.assay.v1.TokenR\x06tokens\x12\x15\n" +
-	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xb1\x01\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\x12#\n" +
+	"\fmisled_epoch\x18ȧ\x04 \x01(\x04R\vmisledEpoch\"\xb1\x01\n" +
 	"\aAbsence\x12!\n" +
 	"\fleased_until\x18\x01 \x01(\x04R\vleasedUntil\x12!\n" +
 	"\fpaused_until\x18\x02 \x01(\x04R\vpausedUntil\x12\x1d\n" +
@@ -9428,7 +9447,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rinvalid_slots\x18\n" +
 	" \x01(\rR\finvalidSlots\x12\x16\n" +
 	"\x06digest\x18\v \x01(\fR\x06digest\x12\x15\n" +
-	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\x96\x04\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xb4\x04\n" +
 	"\x06Payout\x12\x10\n" +
 	"\x03fee\x18\x01 \x01(\x04R\x03fee\x12\x16\n" +
 	"\x06reward\x18\x02 \x01(\x04R\x06reward\x12\x14\n" +
@@ -9453,7 +9472,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x0eexcused_weight\x18\x97\x01 \x01(\x04R\rexcusedWeight\x12\x19\n" +
 	"\bback_pay\x18\x10 \x01(\x04R\abackPay\x12\x1f\n" +
 	"\vwrong_votes\x18\x11 \x01(\x04R\n" +
-	"wrongVotes\"\xfe\x04\n" +
+	"wrongVotes\x12\x1c\n" +
+	"\bforgiven\x18ȧ\x04 \x01(\bR\bforgiven\"\xfe\x04\n" +
 	"\vClaimRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +

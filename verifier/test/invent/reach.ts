@@ -7,6 +7,7 @@ import { at, hex, same } from "../../src/frame.js";
 import { paramsHash, shareMessage } from "../../src/hashes.js";
 import { MAX_SCORE } from "../../src/puzzle.js";
 import type { Recount, Replay } from "../../src/replay.js";
+import { decodeSamples } from "../../src/samples.js";
 import { VALID } from "../../src/sealed.js";
 import { UNMARKED, type Trial } from "../../src/trial.js";
 import type { Scene } from "./scene.js";
@@ -281,9 +282,18 @@ export const UNDER_A_MODULE: Situations = {
   "a claim that is false at a bonded sample": anyHost(({ payout }) => payout?.offence === pb.Offence.BAD_CLAIM),
   "a claim that is false at another": anyHost(({ claim, payout }) => claim?.ruledFalse && !payout?.offence),
   "a vote over a bonded wrong sample": anyHost(({ payout }) => payout?.offence === pb.Offence.BACKED_FALSE_CLAIM),
-  "a wrong vote that costs pay": anyHost(({ payout }) => payout?.wrongVotes && payout.pace),
+  "a wrong vote that costs pay": anyHost(({ payout }) => payout?.wrongVotes && payout.pace && !payout.forgiven),
   "a wrong vote with the duties excused": ({ epoch, hosts }) =>
     epoch.dutiesExcused && hosts.some(({ payout }) => payout?.wrongVotes),
+};
+
+export const UNDER_A_MODULE_SINCE_7: Situations = {
+  "a wrong vote that is forgiven": anyHost(({ payout }) => payout?.forgiven && payout.pace),
+  "a wrong vote that is not": anyHost(({ payout }) => payout?.wrongVotes && !payout.forgiven),
+  "a claim that is accepted with no keeper's word on sample 0": anyHost(
+    ({ claim, payout }) => payout?.pace && !claim?.rulings.some(({ clean }) => decodeSamples(clean).includes(0)),
+  ),
+  "a call that lists sample 0": anyHost(({ claim }) => claim?.calledAt && decodeSamples(claim.listed).includes(0)),
 };
 
 const WITH_NOTES: Record<string, (step: Step) => unknown> = {
@@ -349,7 +359,12 @@ export class Reach {
       },
       step,
     );
-    if (replay.result) this.note({ ...inASettlement(books.rules), ...UNDER_A_MODULE }, replay.result, books.start);
+    if (replay.result)
+      this.note(
+        { ...inASettlement(books.rules), ...UNDER_A_MODULE, ...UNDER_A_MODULE_SINCE_7 },
+        replay.result,
+        books.start,
+      );
     if (replay.stage.phase === "work") this.notePosts(step, stakes);
   }
 

@@ -94,7 +94,14 @@ export function ruling(scene: Scene, court: Court, mayBeFalse = false): Kind | u
   const everything = court.isOver(2) || dice.oneIn(odds.rerun);
   const samples = everything
     ? dice.pick([uncovered, ALL_SAMPLES])
-    : dice.pick([[0, 1], [0, 1], [0], uncovered.slice(0, 6), [...trial.disputes.keys()], [dice.below(SAMPLES)]]);
+    : dice.pick([
+        trial.first.spot,
+        trial.first.spot,
+        [0],
+        uncovered.slice(0, 6),
+        [...trial.disputes.keys()],
+        [dice.below(SAMPLES)],
+      ]);
   const right = rightOutputsOf(court, trial);
   const misjudged = mayBeFalse && dice.oneIn(3) ? samples[dice.below(2)] : undefined;
   const isRight = (sample: number) => same(at(right, sample), shortOutput(opened.outputs, sample));
