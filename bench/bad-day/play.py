@@ -177,6 +177,16 @@ class Day:
                 pass
             time.sleep(0.2)
 
+    def await_seed(self, keeper: int) -> float:
+        """Returns when the seed came, by the record's own stamp. It asks from an address of its own, as the hosts use up their share."""
+        connection = http.client.HTTPSConnection(self.addresses[keeper], context=self.authority, source_address=("127.0.0.3", 0))
+        while True:
+            connection.request("POST", "/assay.v1.RecordService/GetStatus", "{}", {"Content-Type": "application/json"})
+            epoch = json.load(connection.getresponse()).get("epoch", {})
+            if stamp := epoch.get("seedAt", epoch.get("seed_at")):
+                return time.monotonic() - (time.time() - int(stamp) / 1000)
+            time.sleep(0.05)
+
     def play(self) -> int:
         o, keepers = self.o, self.start_keepers()
         swarms, observer = self.start_clients()
@@ -192,15 +202,13 @@ class Day:
         for process in swarms + [observer] + lost:
             pin(process, self.host_cores)
         os.sched_setaffinity(0, self.host_cores)
-        while not self.metrics(watched).get("deadline_seconds"):
-            time.sleep(0.05)
+        seed = self.await_seed(watched)
         for process in lost:
             os.killpg(process.pid, signal.SIGKILL)
         if o.profile:
             url = f"http://{self.profiler(order[o.lost])}/debug/pprof/profile?seconds={o.profile}"
             threading.Thread(target=urllib.request.urlretrieve, args=(url, self.folder / "keeper.prof"), daemon=True).start()
-        seed = time.monotonic()
-        used = [Use(0, cpu_s(live), cpu_s(swarms))]
+        used = [Use(time.monotonic() - seed, cpu_s(live), cpu_s(swarms))]
         while len(self.finals) < o.hosts and observer.poll() is None and used[-1].at < o.window + OVERTIME_S:
             time.sleep(0.1)
             used.append(Use(time.monotonic() - seed, cpu_s(live), cpu_s(swarms)))
@@ -228,7 +236,7 @@ class Day:
         end = next((use for use in used if use.at >= p99), used[-1])
         keeper_cpu, host_cpu = end.keepers - used[0].keepers, end.hosts - used[0].hosts
         validators_s = epoch["validator_samples"] / o.hosts * o.cost * UNIT_S_AT_COST_1
-        print(f"violations={len(report['violations'] or [])} accepted={accepted}/{o.hosts} outage_s={epoch['outage_s']}",
+        print(f"violations={len(report['violations'] or [])} accepted={accepted}/{o.hosts} outage_s={epoch['outage_s']} killed_at={used[0].at:.2f}",
               f"p50={p50:.1f} p99={p99:.1f} observer_p99={epoch['honest_final_s']['p99']:.1f} validators_s={validators_s:.1f}",
               f"busy: keepers={keeper_cpu / (o.keepers - o.lost) / p99:.2f} hosts={host_cpu / len(self.host_cores) / p99:.2f}",
               f"a claim: keeper_cpu_ms={1000 * keeper_cpu / o.hosts:.1f} keeper_samples={epoch['keeper_samples'] / o.hosts:.1f}",

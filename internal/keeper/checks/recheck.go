@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/support/canon"
@@ -72,9 +73,18 @@ func (j *Job) secretsFor(t task, score uint64) (secrets vote.Samples) {
 	for spot := range t.samples.Within(e.spot).Without(t.disputed).Each() {
 		seed := canon.New("secret-samples").Bytes(j.planner.config.Secret).Bytes(j.view.Summary().GetSeal().GetId()).Uint(uint64(t.claim)).Uint(uint64(spot)).Sum()
 		random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed), binary.BigEndian.Uint64(seed[8:])))
-		secrets = secrets.Union(e.secrets.Draw(score, e.checker.HasSeenBug(), random))
+		part := score
+		if !j.stripe(t.claim).Has(spot) {
+			part = (score + 1) / 2 // two keepers stand in for its own
+		}
+		secrets = secrets.Union(e.secrets.Draw(part, e.checker.HasSeenBug(), random))
 	}
 	return secrets.Without(t.samples).Without(t.disputed)
+}
+
+func (j *Job) stripe(claim uint32) vote.Samples {
+	keepers := j.view.Roster().GetKeepers()
+	return vote.Stripe(claim, slices.Index(keepers, protocol.FindKeeper(keepers, j.planner.config.Keeper)), len(keepers))
 }
 
 // recheck runs in two engines what must go into the same ruling as a task whose check is done, and returns those samples.
