@@ -75,6 +75,7 @@ func TestAKeeperIsReadyOnlyWithTheLatestListOfRelays(t *testing.T) {
 	c.Change(0, 4)
 	c.Start(4)
 	c.Leader()
+	c.Until("keeper 4 has joined", func() bool { return c.Answer(1) != nil && len(c.Client.Keepers()) == 4 })
 	if got := relaysOf(t, c, 4); !proto.Equal(got, latest) {
 		t.Errorf("a new keeper has {%v}, want {%v}", got, latest)
 	}

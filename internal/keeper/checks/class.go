@@ -132,7 +132,9 @@ func (p *classPlanner) next(view *ledger.View, now Moment) (job *Job, wait time.
 		p.survey(view, now)
 		p.callSecondCommittees(view, now)
 		claims := time.Duration(len(e.pending))
-		e.nextSurvey = now.Now + leastSurveyGap + min(max(Slack(now.Now-e.seedSeen), claims*leastGapAClaim), claims*mostGapAClaim)
+		// With much in the queue, nothing that a survey finds could begin soon.
+		backlog := time.Duration(len(e.queue)) * e.usualSampleTime() / time.Duration(e.workers)
+		e.nextSurvey = now.Now + leastSurveyGap + min(max(Slack(now.Now-e.seedSeen+backlog), claims*leastGapAClaim), claims*mostGapAClaim)
 	}
 	job = p.takeFinding(view)
 	if job == nil {
