@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/wire/frames"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -31,6 +34,26 @@ func (c *Client) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.PostN
 			return response, callForUnsigned(ctx, api.NodeServicePostNoteProcedure, r, response)
 		})
 	})
+}
+
+// PostNote asks for no answer if the host's paths speak frames. In a crowd that halves what a note costs its relay.
+func (s *HostSession) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
+	paths, _ := s.paths()
+	var connections []*frames.Client
+	for _, e := range paths {
+		connections = append(connections, e.frames())
+	}
+	if slices.Contains(connections, nil) || s.namesKeeper() {
+		return s.Client.PostNote(ctx, r)
+	}
+	var failure error
+	for _, framed := range connections {
+		failure = cmp.Or(failure, framed.Tell(api.NodeServicePostNoteProcedure, r))
+	}
+	if failure != nil {
+		return s.Client.PostNote(ctx, r)
+	}
+	return new(pb.PostNoteResponse), nil
 }
 
 // byAllPaths makes a call for which any wait is lost pay, and a copy by each other path that is connected.
