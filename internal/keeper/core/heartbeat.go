@@ -160,8 +160,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	p.telling.noteBreak(now.Now, millis(now.Record-p.servedUntil()))
 	justTold := p.telling.note(now, p.lookedAt, view)
 	p.noteService(now, c.serves(now, view), view) // guard: note-service
-	sendsHostsAway := now.Ready() && now.OutOfService
-	if sendsHostsAway {
+	if now.Ready() && now.OutOfService {
 		p.awayUntil = now.Record
 	}
 	reported := heard
@@ -172,7 +171,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	}
 	until := max(p.servedUntil(), p.awayUntil)
 	// A keeper that applies nothing may not have seen the epoch begin.
-	waiting := view.Phase() == pb.Phase_PHASE_WAITING && !sendsHostsAway
+	waiting := view.Phase() == pb.Phase_PHASE_WAITING && !now.Lagging
 	if !c.isHeard(view) || waiting || until <= reported {
 		return MaxPause
 	}
