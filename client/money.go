@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -36,7 +37,9 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 	var first opinion[answer]
 	repeat := repeater(r)
 	agreed, err := confirm(ctx, c, func(ctx context.Context, keeper *Client) (answer, error) {
-		if keeper != c {
+		if keeper != c && first.err == nil {
+			return keeper.recallOr(ctx, r.GetOrder(), repeat)
+		} else if keeper != c {
 			return repeat(ctx, keeper)
 		}
 		first.answer, first.err = c.postOrder(ctx, r)
@@ -82,6 +85,24 @@ func repeater(r *pb.PostOrderRequest) func(context.Context, *Client) (*pb.PostOr
 		defer room.Release(size)
 		return keeper.postOrder(ctx, r)
 	}
+}
+
+// leastRecalled is the rows from which an order is named to further keepers, and not sent again.
+const leastRecalled = 100
+
+// recallOr asks a keeper by its hash whether it has carried out a large order. It repeats the order unless so, as also to a keeper of version 6.
+func (c *Client) recallOr(ctx context.Context, o *pb.Order, repeat question[*pb.PostOrderResponse]) (*pb.PostOrderResponse, error) {
+	if len(o.GetTransfers()) < leastRecalled {
+		return repeat(ctx, c)
+	}
+	recall := &pb.PostOrderRequest{Recall: &pb.OrderRecall{Id: o.GetId(), ContentHash: protocol.OrderContentHash(o)}}
+	answer, keeper, err := whoAnswers(ctx, c.unobserved(), asking((*Client).postOrder, recall))
+	// A repeat that names other rows to leave out is refused, and the keeper must say so itself.
+	if isKeepersRefusal(err) || err == nil && !o.GetSkipShort() && !slices.Equal(answer.GetShort(), o.GetLeaveOut()) {
+		return repeat(ctx, c)
+	}
+	speakers.Note(ctx, keeper)
+	return answer, err
 }
 
 // confirmGist makes a look-up until two keepers give answers with the same gist.

@@ -23,7 +23,10 @@ type books struct {
 	settings  *pb.GetSettingsResponse
 }
 
-func (m *mock) PostOrder(context.Context, *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+func (m *mock) PostOrder(_ context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+	if r.GetRecall() != nil { // as from a keeper of version 6
+		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_MALFORMED})
+	}
 	if m.books.unserved {
 		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE})
 	}
@@ -83,6 +86,20 @@ func TestOneFaultyKeeperAcknowledgesNoDebit(t *testing.T) {
 		}
 		if answer, err := c.PostOrder(t.Context(), aDebit); err != nil || !slices.Equal(answer.GetShort(), []uint32{1}) {
 			t.Errorf("the keepers left a row out, and the client has %v, %v", answer, err)
+		}
+	})
+}
+
+func TestALargeOrderIsSentAgainToAKeeperThatDoesNotRecallIt(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, _, sound := liarFirst(t)
+		large := &pb.PostOrderRequest{Order: &pb.Order{Transfers: slices.Repeat(aCredit.GetOrder().GetTransfers(), leastRecalled)}}
+		must[*pb.PostOrderResponse](t)(c.PostOrder(t.Context(), large))
+		for _, m := range sound {
+			m.books.refuses = true
+		}
+		if _, err := c.PostOrder(t.Context(), large); pb.ReasonOf(err) != pb.Reason_REASON_UNFUNDED {
+			t.Errorf("the sound keepers refuse it, and the client has %v", err)
 		}
 	})
 }

@@ -151,6 +151,9 @@ func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
 	for way, o := range map[string]operator.Operator{"directly": direct, "through a relay": throughRelay} {
 		wantWithheld(t, "a debit "+way, debit(t, o, "payout"))
 		wantWithheld(t, "an adoption "+way, adopt(o))
+		past := get(o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: "payout"})).GetOrder()
+		_, err = o.Client.PostOrder(ctx, &pb.PostOrderRequest{Recall: &pb.OrderRecall{Id: "payout", ContentHash: past.GetContentHash()}})
+		wantWithheld(t, "the debit's recall "+way, err)
 	}
 	_, err = direct.SetPaymentsKey(ctx, acme.Public())
 	wantWithheld(t, "a payments key", err)

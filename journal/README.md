@@ -14,6 +14,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [What became of the Raft replica's fault tests](replica-tests-on-signed-votes.md) | Which are ported to the new engine, and which have no meaning there. |
 | [Closing notes](closing-notes.md) | A host's last raises go to every keeper, and count if two held them at the deadline. |
 | [Bulletins](bulletins.md) | Every keeper signs what each entry did, so answers and news prove themselves. |
+| [One scheduler owns a call](one-scheduler.md) | One pure state machine in place of five layers of retries, and why a crowd's post waits ten times as long as designed. |
 | [The operator states each server's site](stated-sites.md) | Sites travel with the list of relays, under a second signature. |
 | [Second committees are called at once](calls-at-once.md) | Claims whose votes have stopped are gathered into few calls. |
 | [Certified rosters](certified-rosters.md) | Clients follow only a roster that the group key shows to be in force. |

@@ -1,5 +1,7 @@
 # After a late epoch, keepers seemed to answer nothing
 
+> **Later:** [One scheduler](one-scheduler.md) has no standbys.
+
 **How it showed.** [The bad day with quick hosts](calls-at-once.md) outlasted its window of 80 s. After the settlement no keeper gave its status for minutes, so the run never ended.
 
 **The first guess was wrong.** It was that hosts test each of their hundred ballots again, and that each is looked up in the archive. A profile of a keeper in that state showed calls for its status and polls, and no ballots.

@@ -1,5 +1,7 @@
 # An order needed a way to two keepers
 
+> **Later:** [One scheduler](one-scheduler.md) has the mend for large credits.
+
 **Found by** two cases of a model tester, which failed once orders took two keepers' word.
 
 **How it showed.** With all keepers sound, `assay credit` exited with 3 on a machine that reached only one.

@@ -1,5 +1,7 @@
 # Dials that a forwarder had accepted outlasted an outage
 
+> **Later:** [One scheduler](one-scheduler.md) dials again after 4 s.
+
 **Found by** a model, in [seed 10 of `assay soak`](bug-new-a-stopped-host-did-not-hedge.md#seed-10).
 
 **How it showed.** Two of 750 hosts came back 8 s after an outage of 25 s, and missed a work phase.

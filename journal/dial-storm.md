@@ -1,5 +1,7 @@
 # The dial storm
 
+> **Later:** [One scheduler](one-scheduler.md) replaced the probes and the look into sockets.
+
 > **Later:** [One hedge](hedge.md) replaced the client's guesses at why a server is late.
 
 **Decision.** A client leaves a late relay only for one that proves prompt, and its call goes on meanwhile. Before it blames any server, it lets its own process read what has arrived.

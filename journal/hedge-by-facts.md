@@ -1,5 +1,7 @@
 # What a hedge may go by
 
+> **Later:** [One scheduler](one-scheduler.md) keeps most of these times, and none of the code.
+
 > **Later:** [The cut leader](waits-that-were-left.md) is explained and mended.
 
 **Decision.** A client learns to wait only from hedges that lose, and judges silence by the hosts of one server. Servers say when a handshake queues, and repeat lost packets soon among themselves. Three blind waits for crowds are gone.

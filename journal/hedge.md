@@ -1,5 +1,7 @@
 # One hedge in place of the client's guesses
 
+> **Later:** [One scheduler](one-scheduler.md) replaced the race and the layers around it.
+
 > **Later:** [What a hedge may go by](hedge-by-facts.md) replaced the waits for crowds, and met most of the misses here.
 
 ## The problem
@@ -13,7 +15,7 @@ The client guessed why a server was late. Silent, slow, starved, stalled and nev
 
 ## The design
 
-A late call goes to the next server too, and the first answer wins. Nothing is cut, so a wrong guess costs one copy, and the client can guess after 250 ms. `internal/wire/hedge` decides, with no clock or I/O, and `client/race.go` carries its steps out. [The manual](../docs/limits.md#hedges) has the rules.
+A late call goes to the next server too, and the first answer wins. Nothing is cut, so a wrong guess costs one copy, and the client can guess after 250 ms. `internal/wire/hedge` decides, with no clock or I/O, and `client/race.go` carries its steps out. [The manual](../docs/limits.md#late-calls) has the rules.
 
 An answer wins only once the call's own check has passed, as that of a receipt does today. A rule that wants two keepers' word belongs in that check.
 

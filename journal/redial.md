@@ -1,5 +1,7 @@
 # The storm of redials, and the host that never opened
 
+> **Later:** [One scheduler](one-scheduler.md) is today's design.
+
 **Problem.** In `storm.toml` all five keepers restart just after the seal, and 6,000 hosts with a connection each dial
 again, on 2 cores. At 47fe53b that burnt 4,225 bonds in our run, and the machine accepted 102,920 connections.
 A client whose probe took 2 s dropped its transport and dialled again, so lateness made load, and load made lateness

@@ -1,6 +1,6 @@
 # The timing rules of keepers, clients and relays, in full
 
-The manual says what an operator or a host can observe: when [a keeper lags](../docs/faults.md#a-keeper-that-lags), when [a call is hedged](../docs/limits.md#hedges), and [how a relay paces its calls](../docs/relays.md#pace). This page has the finer rules behind that, as of version 5. Nobody can set them, and the code is their authority. The reasons are in [Health means progress](lagging.md), [One hedge](hedge.md), [What a hedge may go by](hedge-by-facts.md), [One memory limit](one-memory-limit.md) and [Relays](relays.md).
+The manual says what an operator or a host can observe: when [a keeper lags](../docs/faults.md#a-keeper-that-lags), when [a call is hedged](../docs/limits.md#late-calls), and [how a relay paces its calls](../docs/relays.md#pace). This page has the finer rules behind that, as of version 5. Nobody can set them, and the code is their authority. The reasons are in [Health means progress](lagging.md), [One hedge](hedge.md), [What a hedge may go by](hedge-by-facts.md), [One memory limit](one-memory-limit.md) and [Relays](relays.md).
 
 ## What a call costs, in memory
 
@@ -85,7 +85,7 @@ It closes the old connection once the other calls on it have ended. The same hol
 | a connection breaks | dials the same keeper once more |
 | `REASON_UNAVAILABLE` | tries the next keeper at once. If that refuses too, the client stays for at least 1.2 s before each further move. |
 | `REASON_OVERLOADED` | spends a hedge on moving to an open connection, or else asks the same keeper again. It moves once a call has been refused for 4 s, or for half its patience if that is less. Each further stay is twice as long, up to a minute. Calls that run into their deadlines add up, until one is served. |
-| an answer or a dial is [late](../docs/limits.md#hedges) | sends the call to the next keeper too, and moves there if that answers first |
+| an answer or a dial is [late](../docs/limits.md#late-calls) | sends the call to the next keeper too, and moves there if that answers first |
 | nothing arrives for 30 s | gives that try up. If bytes do arrive, it has 30 s more for each KiB of the request, and twice the patience below. |
 | a connection is lost during a long poll | closes it after 6 s. Behind a proxy it takes up to 30 s. |
 | the keeper does not know the call | returns `REASON_MALFORMED` |
@@ -106,6 +106,8 @@ The client connects through the proxy that `HTTPS_PROXY` names, with an `http://
 `NO_PROXY`. A keeper's address in the network file may be a TCP forwarder's, and is kept through changes of keepers.
 
 ### Hedges
+
+> **Later:** [One scheduler](one-scheduler.md) replaced these rules. [The manual](../docs/limits.md#late-calls) has today's.
 
 The *delay* is three times the client's quickest answer, and at least 250 ms. It grows only after two slow answers, if a hedge was no quicker. *Hosts* is the larger of the weight table and the open epoch's claims.
 

@@ -1,5 +1,7 @@
 # A fault at the edge of the work phase
 
+> **Later:** [One scheduler](one-scheduler.md) replaced the standbys.
+
 > **Later:** [Spare copies and a third path](spare-copies.md) cover the loss of a site.
 
 **Decision.** A host sends its poll for the challenge and its closing post to two servers at once. A claim is in time once any keeper has it.

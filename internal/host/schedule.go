@@ -11,7 +11,7 @@ import (
 const (
 	// The safe post has one part in safeParts of the work phase to spare, and at least leastSpareMs.
 	leastSpareMs, safeParts = 1500, 60
-	// changeKeeperMs covers the 2.25 s after which a client in a large network hedges against a silent server, and the handshake with the next.
+	// changeKeeperMs covers the 2.25 s after which a client in a large network turns from a silent server, and the handshake with the next.
 	changeKeeperMs = 3500
 	// closingSlackMs is for the error of the host's clock.
 	closingSlackMs = 100

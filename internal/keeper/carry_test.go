@@ -10,9 +10,9 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAnOrderNeedsAWayToOnlyOneKeeper(t *testing.T) {
@@ -42,8 +42,8 @@ func TestAnOrderNeedsAWayToOnlyOneKeeper(t *testing.T) {
 	}
 }
 
-// Version 4 sent it once. Each copy is decoded and checked, by a keeper that has also checked it in the log.
-func TestKnownIssueALargeCreditIsSentThreeTimes(t *testing.T) {
+// Each copy would be decoded and checked, by a keeper that has also checked it in the log.
+func TestALargeCreditIsSentOnce(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3})
 	order := &pb.Order{Id: "large", Epoch: 1}
@@ -57,5 +57,12 @@ func TestKnownIssueALargeCreditIsSentThreeTimes(t *testing.T) {
 		}
 	}})
 	get(counted.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)}))
-	knownbug.Want(t, copies.Load() == 1, "its rows were sent %d times", copies.Load())
+	if copies.Load() != 1 {
+		t.Errorf("its rows were sent %d times", copies.Load())
+	}
+
+	for id, content := range map[string][]byte{"large": make([]byte, 32), "other": protocol.OrderContentHash(order), "": nil} {
+		recall := &pb.PostOrderRequest{Recall: &pb.OrderRecall{Id: id, ContentHash: content}}
+		wantReason(t, pb.Reason_REASON_NOT_FOUND, failure(c.Client.PatientlyAt(2).PostOrder(t.Context(), recall)))
+	}
 }

@@ -121,6 +121,11 @@ func TestReadersGetWhatKeepersGive(t *testing.T) {
 		t.Errorf("the feed ends with %v, and the books are %v", last.FeedItem, books)
 	}
 	get(reader.ListOrders(ctx, new(pb.ListOrdersRequest)))
+	credit := &pb.Order{Id: "recalled", Epoch: 2, Transfers: []*pb.Transfer{{Host: n.Hosts[0].Public(), Credit: 1}}}
+	get(reader.PostOrder(ctx, &pb.PostOrderRequest{Order: n.Operator.Order(credit)}))
+	if recall := (&pb.OrderRecall{Id: credit.GetId(), ContentHash: protocol.OrderContentHash(credit)}); !get(reader.PostOrder(ctx, &pb.PostOrderRequest{Recall: recall})).GetRepeated() {
+		t.Error("an order is not recalled")
+	}
 	exports := make([]string, 2)
 	for i, c := range []*client.Client{reader.Client, n.Client} {
 		for item, err := range c.Export(ctx, 1) {

@@ -1,6 +1,7 @@
 package posts
 
 import (
+	"bytes"
 	"context"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -8,8 +9,35 @@ import (
 )
 
 func (s *Intake) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+	if IsRecall(r) {
+		return s.recall(ctx, r.GetRecall())
+	}
 	result := s.postOne(ctx, OrderCommand(r))
 	return OrderResponse(result), result.Err
+}
+
+// IsRecall reports whether a request only names an order.
+func IsRecall(r *pb.PostOrderRequest) bool {
+	return r.GetRecall() != nil && r.GetOrder() == nil && r.GetOwnerOrder() == nil
+}
+
+// recall answers as a repeat of the order would be: from a quorum read, and once the backups have it.
+func (s *Intake) recall(ctx context.Context, named *pb.OrderRecall) (*pb.PostOrderResponse, error) {
+	view, err := s.Health.ConfirmedView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	first, others := view.PastOrders(named.GetId())
+	for _, past := range append(others, first) {
+		if past == nil || !bytes.Equal(past.GetContentHash(), named.GetContentHash()) {
+			continue
+		}
+		if err := s.awaitBackups(ctx); err != nil {
+			return nil, err
+		}
+		return &pb.PostOrderResponse{Repeated: true, Short: past.GetShort()}, nil
+	}
+	return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "no order with that content has been carried out under the ID %.200q", named.GetId())
 }
 
 func (s *Intake) PostInstruction(ctx context.Context, r *pb.PostInstructionRequest) (*pb.PostInstructionResponse, error) {

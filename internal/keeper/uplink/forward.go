@@ -160,6 +160,10 @@ func (s *Service) answerAll(ctx context.Context, questions []*pb.Question, send 
 			atOnce.add(i, nil, err, nil)
 		case kind != envelope.Poll && !kind.IsLookUp():
 			command, err := b.commandOf(ctx, q)
+			if errors.Is(err, errRecall) {
+				start(func() error { return b.lookUp(ctx, i) })
+				continue
+			}
 			if err != nil {
 				atOnce.add(i, nil, err, nil)
 				continue
@@ -269,6 +273,8 @@ func (b *batch) responseTo(command *pb.Command, result ledger.Result, acknowledg
 	return nil
 }
 
+var errRecall = errors.New("the question only names an order, so it is a look-up")
+
 func (b *batch) commandOf(ctx context.Context, q *pb.Question) (*pb.Command, error) {
 	switch q.GetProcedure() {
 	case api.NodeServicePostClaimProcedure:
@@ -297,6 +303,9 @@ func (b *batch) commandOf(ctx context.Context, q *pb.Question) (*pb.Command, err
 		}
 		r := new(pb.PostOrderRequest)
 		err := decodeRequest(q.GetRequest(), r)
+		if err == nil && posts.IsRecall(r) {
+			return nil, errRecall
+		}
 		return posts.OrderCommand(r), err
 	}
 	if q.GetKeeper() == 0 {

@@ -35,6 +35,7 @@ func (s *Service) lookUpsByProcedure() map[string]lookUpFunc {
 	return map[string]lookUpFunc{
 		api.NodeServiceGetBriefsProcedure:        decoding(briefsAtOnce),
 		api.NodeServiceGetProgressProcedure:      decoding(node.GetProgress),
+		api.NodeServicePostOrderProcedure:        decoding(s.Posts.PostOrder),
 		api.RecordServiceGetStatusProcedure:      decoding(record.GetStatus),
 		api.RecordServiceGetEpochProcedure:       decoding(record.GetEpoch),
 		api.RecordServiceGetAccountProcedure:     decoding(record.GetAccount),

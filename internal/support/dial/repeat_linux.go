@@ -2,6 +2,7 @@ package dial
 
 import (
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,4 +23,15 @@ func RepeatSoon(conn net.Conn) {
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, optionLeastRepeat, int(leastRepeat.Microseconds()))
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	})
+}
+
+// withSocket calls use if a connection has an open socket.
+func withSocket(conn net.Conn, use func(fd int)) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+	}
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// List collects keepers' IDs. A hedged call may have several.
+// List collects keepers' IDs. Several calls may add to one.
 type List struct {
 	mu      sync.Mutex
 	keepers []uint64

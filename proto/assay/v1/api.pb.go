@@ -955,11 +955,13 @@ func (*PostEnrolmentResponse) Descriptor() ([]byte, []int) {
 	return file_assay_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
-// It holds one of the two.
+// It holds one of the three.
 type PostOrderRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Order         *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
-	OwnerOrder    *OwnerOrder            `protobuf:"bytes,60,opt,name=owner_order,json=ownerOrder,proto3" json:"owner_order,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Order      *Order                 `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	OwnerOrder *OwnerOrder            `protobuf:"bytes,60,opt,name=owner_order,json=ownerOrder,proto3" json:"owner_order,omitempty"`
+	// Asks for the answer to a repeat of an order, without sending that again. If it has not been carried out, the reason is NOT_FOUND.
+	Recall        *OrderRecall `protobuf:"bytes,70000,opt,name=recall,proto3" json:"recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,6 +1010,66 @@ func (x *PostOrderRequest) GetOwnerOrder() *OwnerOrder {
 	return nil
 }
 
+func (x *PostOrderRequest) GetRecall() *OrderRecall {
+	if x != nil {
+		return x.Recall
+	}
+	return nil
+}
+
+type OrderRecall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in PastOrder.
+	ContentHash   []byte `protobuf:"bytes,2,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderRecall) Reset() {
+	*x = OrderRecall{}
+	mi := &file_assay_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderRecall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderRecall) ProtoMessage() {}
+
+func (x *OrderRecall) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderRecall.ProtoReflect.Descriptor instead.
+func (*OrderRecall) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *OrderRecall) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *OrderRecall) GetContentHash() []byte {
+	if x != nil {
+		return x.ContentHash
+	}
+	return nil
+}
+
 type PostOrderResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The order had been carried out before.
@@ -1020,7 +1082,7 @@ type PostOrderResponse struct {
 
 func (x *PostOrderResponse) Reset() {
 	*x = PostOrderResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[18]
+	mi := &file_assay_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1094,7 @@ func (x *PostOrderResponse) String() string {
 func (*PostOrderResponse) ProtoMessage() {}
 
 func (x *PostOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[18]
+	mi := &file_assay_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1107,7 @@ func (x *PostOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostOrderResponse.ProtoReflect.Descriptor instead.
 func (*PostOrderResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PostOrderResponse) GetRepeated() bool {
@@ -1077,7 +1139,7 @@ type GetBriefsRequest struct {
 
 func (x *GetBriefsRequest) Reset() {
 	*x = GetBriefsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1151,7 @@ func (x *GetBriefsRequest) String() string {
 func (*GetBriefsRequest) ProtoMessage() {}
 
 func (x *GetBriefsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[19]
+	mi := &file_assay_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1164,7 @@ func (x *GetBriefsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBriefsRequest.ProtoReflect.Descriptor instead.
 func (*GetBriefsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetBriefsRequest) GetEpoch() uint64 {
@@ -1156,7 +1218,7 @@ type GetBriefsResponse struct {
 
 func (x *GetBriefsResponse) Reset() {
 	*x = GetBriefsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1230,7 @@ func (x *GetBriefsResponse) String() string {
 func (*GetBriefsResponse) ProtoMessage() {}
 
 func (x *GetBriefsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[20]
+	mi := &file_assay_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1243,7 @@ func (x *GetBriefsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBriefsResponse.ProtoReflect.Descriptor instead.
 func (*GetBriefsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetBriefsResponse) GetBriefs() []byte {
@@ -1221,7 +1283,7 @@ type GetProgressRequest struct {
 
 func (x *GetProgressRequest) Reset() {
 	*x = GetProgressRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1295,7 @@ func (x *GetProgressRequest) String() string {
 func (*GetProgressRequest) ProtoMessage() {}
 
 func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[21]
+	mi := &file_assay_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1308,7 @@ func (x *GetProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressRequest.ProtoReflect.Descriptor instead.
 func (*GetProgressRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetProgressRequest) GetEpoch() uint64 {
@@ -1271,7 +1333,7 @@ type GetProgressResponse struct {
 
 func (x *GetProgressResponse) Reset() {
 	*x = GetProgressResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1345,7 @@ func (x *GetProgressResponse) String() string {
 func (*GetProgressResponse) ProtoMessage() {}
 
 func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[22]
+	mi := &file_assay_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1358,7 @@ func (x *GetProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProgressResponse.ProtoReflect.Descriptor instead.
 func (*GetProgressResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetProgressResponse) GetDecided() []byte {
@@ -1328,7 +1390,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1402,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[23]
+	mi := &file_assay_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1415,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 type GetStatusResponse struct {
@@ -1422,7 +1484,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1496,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[24]
+	mi := &file_assay_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1509,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetStatusResponse) GetKeeper() uint64 {
@@ -1706,7 +1768,7 @@ type NetworkStatus struct {
 
 func (x *NetworkStatus) Reset() {
 	*x = NetworkStatus{}
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1780,7 @@ func (x *NetworkStatus) String() string {
 func (*NetworkStatus) ProtoMessage() {}
 
 func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[25]
+	mi := &file_assay_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1793,7 @@ func (x *NetworkStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus.ProtoReflect.Descriptor instead.
 func (*NetworkStatus) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NetworkStatus) GetName() string {
@@ -1790,7 +1852,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1864,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[26]
+	mi := &file_assay_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1877,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VouchRequest) GetSignature() []byte {
@@ -1847,7 +1909,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1921,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[27]
+	mi := &file_assay_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1934,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 type GetEpochRequest struct {
@@ -1885,7 +1947,7 @@ type GetEpochRequest struct {
 
 func (x *GetEpochRequest) Reset() {
 	*x = GetEpochRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1959,7 @@ func (x *GetEpochRequest) String() string {
 func (*GetEpochRequest) ProtoMessage() {}
 
 func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[28]
+	mi := &file_assay_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1972,7 @@ func (x *GetEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochRequest.ProtoReflect.Descriptor instead.
 func (*GetEpochRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetEpochRequest) GetEpoch() uint64 {
@@ -1937,7 +1999,7 @@ type GetEpochResponse struct {
 
 func (x *GetEpochResponse) Reset() {
 	*x = GetEpochResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2011,7 @@ func (x *GetEpochResponse) String() string {
 func (*GetEpochResponse) ProtoMessage() {}
 
 func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[29]
+	mi := &file_assay_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2024,7 @@ func (x *GetEpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEpochResponse.ProtoReflect.Descriptor instead.
 func (*GetEpochResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetEpochResponse) GetEpoch() *Epoch {
@@ -1989,7 +2051,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2063,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[30]
+	mi := &file_assay_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2076,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetAccountRequest) GetHost() string {
@@ -2041,7 +2103,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2115,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[31]
+	mi := &file_assay_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2128,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetAccountResponse) GetAccount() *Account {
@@ -2094,7 +2156,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2168,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[32]
+	mi := &file_assay_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2181,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetAccountsRequest) GetHosts() []string {
@@ -2147,7 +2209,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2221,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[33]
+	mi := &file_assay_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2234,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetAccountsResponse) GetAccounts() []*Account {
@@ -2200,7 +2262,7 @@ type GetVerdictRequest struct {
 
 func (x *GetVerdictRequest) Reset() {
 	*x = GetVerdictRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2274,7 @@ func (x *GetVerdictRequest) String() string {
 func (*GetVerdictRequest) ProtoMessage() {}
 
 func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[34]
+	mi := &file_assay_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2287,7 @@ func (x *GetVerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetVerdictRequest) GetEpoch() uint64 {
@@ -2262,7 +2324,7 @@ type GetVerdictResponse struct {
 
 func (x *GetVerdictResponse) Reset() {
 	*x = GetVerdictResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2336,7 @@ func (x *GetVerdictResponse) String() string {
 func (*GetVerdictResponse) ProtoMessage() {}
 
 func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[35]
+	mi := &file_assay_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2349,7 @@ func (x *GetVerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetVerdictResponse) GetVerdict() *Fact {
@@ -2331,7 +2393,7 @@ type GetCommitteeRequest struct {
 
 func (x *GetCommitteeRequest) Reset() {
 	*x = GetCommitteeRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2405,7 @@ func (x *GetCommitteeRequest) String() string {
 func (*GetCommitteeRequest) ProtoMessage() {}
 
 func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[36]
+	mi := &file_assay_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2418,7 @@ func (x *GetCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetCommitteeRequest) GetEpoch() uint64 {
@@ -2400,7 +2462,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2474,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[37]
+	mi := &file_assay_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2487,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Slot) GetKey() []byte {
@@ -2460,7 +2522,7 @@ type GetCommitteeResponse struct {
 
 func (x *GetCommitteeResponse) Reset() {
 	*x = GetCommitteeResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2534,7 @@ func (x *GetCommitteeResponse) String() string {
 func (*GetCommitteeResponse) ProtoMessage() {}
 
 func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[38]
+	mi := &file_assay_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2547,7 @@ func (x *GetCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetCommitteeResponse) GetSealId() []byte {
@@ -2520,7 +2582,7 @@ type GetHostRequest struct {
 
 func (x *GetHostRequest) Reset() {
 	*x = GetHostRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2594,7 @@ func (x *GetHostRequest) String() string {
 func (*GetHostRequest) ProtoMessage() {}
 
 func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[39]
+	mi := &file_assay_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2607,7 @@ func (x *GetHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostRequest.ProtoReflect.Descriptor instead.
 func (*GetHostRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetHostRequest) GetEpoch() uint64 {
@@ -2579,7 +2641,7 @@ type GetHostResponse struct {
 
 func (x *GetHostResponse) Reset() {
 	*x = GetHostResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2653,7 @@ func (x *GetHostResponse) String() string {
 func (*GetHostResponse) ProtoMessage() {}
 
 func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[40]
+	mi := &file_assay_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2666,7 @@ func (x *GetHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHostResponse.ProtoReflect.Descriptor instead.
 func (*GetHostResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetHostResponse) GetHost() *HostRecord {
@@ -2635,7 +2697,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2709,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[41]
+	mi := &file_assay_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2722,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListHostsRequest) GetEpoch() uint64 {
@@ -2709,7 +2771,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2783,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[42]
+	mi := &file_assay_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2796,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListHostsResponse) GetHosts() []*HostRecord {
@@ -2770,7 +2832,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2844,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[43]
+	mi := &file_assay_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +2857,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListHistoryRequest) GetHost() string {
@@ -2837,7 +2899,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2911,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[44]
+	mi := &file_assay_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2924,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListHistoryResponse) GetHosts() []*HostRecord {
@@ -2899,7 +2961,7 @@ type GetModuleRequest struct {
 
 func (x *GetModuleRequest) Reset() {
 	*x = GetModuleRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[45]
+	mi := &file_assay_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +2973,7 @@ func (x *GetModuleRequest) String() string {
 func (*GetModuleRequest) ProtoMessage() {}
 
 func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[45]
+	mi := &file_assay_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +2986,7 @@ func (x *GetModuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModuleRequest.ProtoReflect.Descriptor instead.
 func (*GetModuleRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetModuleRequest) GetPuzzle() string {
@@ -2960,7 +3022,7 @@ type GetModuleResponse struct {
 
 func (x *GetModuleResponse) Reset() {
 	*x = GetModuleResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[46]
+	mi := &file_assay_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3034,7 @@ func (x *GetModuleResponse) String() string {
 func (*GetModuleResponse) ProtoMessage() {}
 
 func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[46]
+	mi := &file_assay_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3047,7 @@ func (x *GetModuleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetModuleResponse.ProtoReflect.Descriptor instead.
 func (*GetModuleResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetModuleResponse) GetModule() []byte {
@@ -3022,7 +3084,7 @@ type ListStatementRequest struct {
 
 func (x *ListStatementRequest) Reset() {
 	*x = ListStatementRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[47]
+	mi := &file_assay_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3096,7 @@ func (x *ListStatementRequest) String() string {
 func (*ListStatementRequest) ProtoMessage() {}
 
 func (x *ListStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[47]
+	mi := &file_assay_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3109,7 @@ func (x *ListStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementRequest.ProtoReflect.Descriptor instead.
 func (*ListStatementRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListStatementRequest) GetHost() string {
@@ -3120,7 +3182,7 @@ type ListStatementResponse struct {
 
 func (x *ListStatementResponse) Reset() {
 	*x = ListStatementResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[48]
+	mi := &file_assay_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3194,7 @@ func (x *ListStatementResponse) String() string {
 func (*ListStatementResponse) ProtoMessage() {}
 
 func (x *ListStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[48]
+	mi := &file_assay_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3207,7 @@ func (x *ListStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStatementResponse.ProtoReflect.Descriptor instead.
 func (*ListStatementResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListStatementResponse) GetLines() []*Line {
@@ -3187,7 +3249,7 @@ type ListFiguresRequest struct {
 
 func (x *ListFiguresRequest) Reset() {
 	*x = ListFiguresRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[49]
+	mi := &file_assay_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3261,7 @@ func (x *ListFiguresRequest) String() string {
 func (*ListFiguresRequest) ProtoMessage() {}
 
 func (x *ListFiguresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[49]
+	mi := &file_assay_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3274,7 @@ func (x *ListFiguresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFiguresRequest.ProtoReflect.Descriptor instead.
 func (*ListFiguresRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListFiguresRequest) GetEpochs() []uint64 {
@@ -3240,7 +3302,7 @@ type ListFiguresResponse struct {
 
 func (x *ListFiguresResponse) Reset() {
 	*x = ListFiguresResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[50]
+	mi := &file_assay_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3314,7 @@ func (x *ListFiguresResponse) String() string {
 func (*ListFiguresResponse) ProtoMessage() {}
 
 func (x *ListFiguresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[50]
+	mi := &file_assay_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3327,7 @@ func (x *ListFiguresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFiguresResponse.ProtoReflect.Descriptor instead.
 func (*ListFiguresResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListFiguresResponse) GetFigures() []*Figures {
@@ -3297,7 +3359,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[51]
+	mi := &file_assay_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3371,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[51]
+	mi := &file_assay_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3384,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListOrdersRequest) GetFirstEpoch() uint64 {
@@ -3372,7 +3434,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[52]
+	mi := &file_assay_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3446,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[52]
+	mi := &file_assay_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3459,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*OrderSummary {
@@ -3433,7 +3495,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[53]
+	mi := &file_assay_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3507,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[53]
+	mi := &file_assay_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3520,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -3484,7 +3546,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[54]
+	mi := &file_assay_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3496,7 +3558,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[54]
+	mi := &file_assay_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3509,7 +3571,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -3539,7 +3601,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[55]
+	mi := &file_assay_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3613,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[55]
+	mi := &file_assay_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3626,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -3622,7 +3684,7 @@ type ExportPiece struct {
 
 func (x *ExportPiece) Reset() {
 	*x = ExportPiece{}
-	mi := &file_assay_v1_api_proto_msgTypes[56]
+	mi := &file_assay_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3696,7 @@ func (x *ExportPiece) String() string {
 func (*ExportPiece) ProtoMessage() {}
 
 func (x *ExportPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[56]
+	mi := &file_assay_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3709,7 @@ func (x *ExportPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPiece.ProtoReflect.Descriptor instead.
 func (*ExportPiece) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ExportPiece) GetData() []byte {
@@ -3677,7 +3739,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_assay_v1_api_proto_msgTypes[57]
+	mi := &file_assay_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3751,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[57]
+	mi := &file_assay_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3764,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *CheckpointPart) GetAccounts() []*Account {
@@ -3755,7 +3817,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[58]
+	mi := &file_assay_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3829,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[58]
+	mi := &file_assay_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3842,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -3946,7 +4008,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[59]
+	mi := &file_assay_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4020,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[59]
+	mi := &file_assay_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4033,7 @@ func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkStatus_Report.ProtoReflect.Descriptor instead.
 func (*NetworkStatus_Report) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{25, 0}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *NetworkStatus_Report) GetKeeper() uint64 {
@@ -4063,11 +4125,15 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x17PostInstructionResponse\"I\n" +
 	"\x14PostEnrolmentRequest\x121\n" +
 	"\tenrolment\x18\x01 \x01(\v2\x13.assay.v1.EnrolmentR\tenrolment\"\x17\n" +
-	"\x15PostEnrolmentResponse\"p\n" +
+	"\x15PostEnrolmentResponse\"\xa1\x01\n" +
 	"\x10PostOrderRequest\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.assay.v1.OrderR\x05order\x125\n" +
 	"\vowner_order\x18< \x01(\v2\x14.assay.v1.OwnerOrderR\n" +
-	"ownerOrder\"E\n" +
+	"ownerOrder\x12/\n" +
+	"\x06recall\x18\xf0\xa2\x04 \x01(\v2\x15.assay.v1.OrderRecallR\x06recall\"@\n" +
+	"\vOrderRecall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
+	"\fcontent_hash\x18\x02 \x01(\fR\vcontentHash\"E\n" +
 	"\x11PostOrderResponse\x12\x1a\n" +
 	"\brepeated\x18\x01 \x01(\bR\brepeated\x12\x14\n" +
 	"\x05short\x18< \x03(\rR\x05short\"\x9e\x01\n" +
@@ -4344,7 +4410,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),            // 0: assay.v1.WatchRequest
 	(*Standing)(nil),                // 1: assay.v1.Standing
@@ -4364,219 +4430,221 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*PostEnrolmentRequest)(nil),    // 15: assay.v1.PostEnrolmentRequest
 	(*PostEnrolmentResponse)(nil),   // 16: assay.v1.PostEnrolmentResponse
 	(*PostOrderRequest)(nil),        // 17: assay.v1.PostOrderRequest
-	(*PostOrderResponse)(nil),       // 18: assay.v1.PostOrderResponse
-	(*GetBriefsRequest)(nil),        // 19: assay.v1.GetBriefsRequest
-	(*GetBriefsResponse)(nil),       // 20: assay.v1.GetBriefsResponse
-	(*GetProgressRequest)(nil),      // 21: assay.v1.GetProgressRequest
-	(*GetProgressResponse)(nil),     // 22: assay.v1.GetProgressResponse
-	(*GetStatusRequest)(nil),        // 23: assay.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 24: assay.v1.GetStatusResponse
-	(*NetworkStatus)(nil),           // 25: assay.v1.NetworkStatus
-	(*VouchRequest)(nil),            // 26: assay.v1.VouchRequest
-	(*VouchResponse)(nil),           // 27: assay.v1.VouchResponse
-	(*GetEpochRequest)(nil),         // 28: assay.v1.GetEpochRequest
-	(*GetEpochResponse)(nil),        // 29: assay.v1.GetEpochResponse
-	(*GetAccountRequest)(nil),       // 30: assay.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),      // 31: assay.v1.GetAccountResponse
-	(*GetAccountsRequest)(nil),      // 32: assay.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),     // 33: assay.v1.GetAccountsResponse
-	(*GetVerdictRequest)(nil),       // 34: assay.v1.GetVerdictRequest
-	(*GetVerdictResponse)(nil),      // 35: assay.v1.GetVerdictResponse
-	(*GetCommitteeRequest)(nil),     // 36: assay.v1.GetCommitteeRequest
-	(*Slot)(nil),                    // 37: assay.v1.Slot
-	(*GetCommitteeResponse)(nil),    // 38: assay.v1.GetCommitteeResponse
-	(*GetHostRequest)(nil),          // 39: assay.v1.GetHostRequest
-	(*GetHostResponse)(nil),         // 40: assay.v1.GetHostResponse
-	(*ListHostsRequest)(nil),        // 41: assay.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),       // 42: assay.v1.ListHostsResponse
-	(*ListHistoryRequest)(nil),      // 43: assay.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 44: assay.v1.ListHistoryResponse
-	(*GetModuleRequest)(nil),        // 45: assay.v1.GetModuleRequest
-	(*GetModuleResponse)(nil),       // 46: assay.v1.GetModuleResponse
-	(*ListStatementRequest)(nil),    // 47: assay.v1.ListStatementRequest
-	(*ListStatementResponse)(nil),   // 48: assay.v1.ListStatementResponse
-	(*ListFiguresRequest)(nil),      // 49: assay.v1.ListFiguresRequest
-	(*ListFiguresResponse)(nil),     // 50: assay.v1.ListFiguresResponse
-	(*ListOrdersRequest)(nil),       // 51: assay.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),      // 52: assay.v1.ListOrdersResponse
-	(*StreamFactsRequest)(nil),      // 53: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),     // 54: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),           // 55: assay.v1.ExportRequest
-	(*ExportPiece)(nil),             // 56: assay.v1.ExportPiece
-	(*CheckpointPart)(nil),          // 57: assay.v1.CheckpointPart
-	(*ExportResponse)(nil),          // 58: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil),    // 59: assay.v1.NetworkStatus.Report
-	(*Account)(nil),                 // 60: assay.v1.Account
-	(*Seat)(nil),                    // 61: assay.v1.Seat
-	(*Epoch)(nil),                   // 62: assay.v1.Epoch
-	(*Roster)(nil),                  // 63: assay.v1.Roster
-	(*RelayList)(nil),               // 64: assay.v1.RelayList
-	(*Claim)(nil),                   // 65: assay.v1.Claim
-	(*Acknowledgement)(nil),         // 66: assay.v1.Acknowledgement
-	(*Opening)(nil),                 // 67: assay.v1.Opening
-	(*Ballot)(nil),                  // 68: assay.v1.Ballot
-	(*Receipt)(nil),                 // 69: assay.v1.Receipt
-	(*Goodbye)(nil),                 // 70: assay.v1.Goodbye
-	(*Instruction)(nil),             // 71: assay.v1.Instruction
-	(*Enrolment)(nil),               // 72: assay.v1.Enrolment
-	(*Order)(nil),                   // 73: assay.v1.Order
-	(*OwnerOrder)(nil),              // 74: assay.v1.OwnerOrder
-	(*Finding)(nil),                 // 75: assay.v1.Finding
-	(*Keeper)(nil),                  // 76: assay.v1.Keeper
-	(*Backup)(nil),                  // 77: assay.v1.Backup
-	(*Succession)(nil),              // 78: assay.v1.Succession
-	(*AsOf)(nil),                    // 79: assay.v1.AsOf
-	(*Fact)(nil),                    // 80: assay.v1.Fact
-	(*HostRecord)(nil),              // 81: assay.v1.HostRecord
-	(*Line)(nil),                    // 82: assay.v1.Line
-	(*Figures)(nil),                 // 83: assay.v1.Figures
-	(*OrderSummary)(nil),            // 84: assay.v1.OrderSummary
-	(*PastOrder)(nil),               // 85: assay.v1.PastOrder
-	(*Cutoff)(nil),                  // 86: assay.v1.Cutoff
-	(*Class)(nil),                   // 87: assay.v1.Class
-	(*Network)(nil),                 // 88: assay.v1.Network
-	(*Checkpoint)(nil),              // 89: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 90: assay.v1.Entry
+	(*OrderRecall)(nil),             // 18: assay.v1.OrderRecall
+	(*PostOrderResponse)(nil),       // 19: assay.v1.PostOrderResponse
+	(*GetBriefsRequest)(nil),        // 20: assay.v1.GetBriefsRequest
+	(*GetBriefsResponse)(nil),       // 21: assay.v1.GetBriefsResponse
+	(*GetProgressRequest)(nil),      // 22: assay.v1.GetProgressRequest
+	(*GetProgressResponse)(nil),     // 23: assay.v1.GetProgressResponse
+	(*GetStatusRequest)(nil),        // 24: assay.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 25: assay.v1.GetStatusResponse
+	(*NetworkStatus)(nil),           // 26: assay.v1.NetworkStatus
+	(*VouchRequest)(nil),            // 27: assay.v1.VouchRequest
+	(*VouchResponse)(nil),           // 28: assay.v1.VouchResponse
+	(*GetEpochRequest)(nil),         // 29: assay.v1.GetEpochRequest
+	(*GetEpochResponse)(nil),        // 30: assay.v1.GetEpochResponse
+	(*GetAccountRequest)(nil),       // 31: assay.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),      // 32: assay.v1.GetAccountResponse
+	(*GetAccountsRequest)(nil),      // 33: assay.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),     // 34: assay.v1.GetAccountsResponse
+	(*GetVerdictRequest)(nil),       // 35: assay.v1.GetVerdictRequest
+	(*GetVerdictResponse)(nil),      // 36: assay.v1.GetVerdictResponse
+	(*GetCommitteeRequest)(nil),     // 37: assay.v1.GetCommitteeRequest
+	(*Slot)(nil),                    // 38: assay.v1.Slot
+	(*GetCommitteeResponse)(nil),    // 39: assay.v1.GetCommitteeResponse
+	(*GetHostRequest)(nil),          // 40: assay.v1.GetHostRequest
+	(*GetHostResponse)(nil),         // 41: assay.v1.GetHostResponse
+	(*ListHostsRequest)(nil),        // 42: assay.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),       // 43: assay.v1.ListHostsResponse
+	(*ListHistoryRequest)(nil),      // 44: assay.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 45: assay.v1.ListHistoryResponse
+	(*GetModuleRequest)(nil),        // 46: assay.v1.GetModuleRequest
+	(*GetModuleResponse)(nil),       // 47: assay.v1.GetModuleResponse
+	(*ListStatementRequest)(nil),    // 48: assay.v1.ListStatementRequest
+	(*ListStatementResponse)(nil),   // 49: assay.v1.ListStatementResponse
+	(*ListFiguresRequest)(nil),      // 50: assay.v1.ListFiguresRequest
+	(*ListFiguresResponse)(nil),     // 51: assay.v1.ListFiguresResponse
+	(*ListOrdersRequest)(nil),       // 52: assay.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),      // 53: assay.v1.ListOrdersResponse
+	(*StreamFactsRequest)(nil),      // 54: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),     // 55: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),           // 56: assay.v1.ExportRequest
+	(*ExportPiece)(nil),             // 57: assay.v1.ExportPiece
+	(*CheckpointPart)(nil),          // 58: assay.v1.CheckpointPart
+	(*ExportResponse)(nil),          // 59: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil),    // 60: assay.v1.NetworkStatus.Report
+	(*Account)(nil),                 // 61: assay.v1.Account
+	(*Seat)(nil),                    // 62: assay.v1.Seat
+	(*Epoch)(nil),                   // 63: assay.v1.Epoch
+	(*Roster)(nil),                  // 64: assay.v1.Roster
+	(*RelayList)(nil),               // 65: assay.v1.RelayList
+	(*Claim)(nil),                   // 66: assay.v1.Claim
+	(*Acknowledgement)(nil),         // 67: assay.v1.Acknowledgement
+	(*Opening)(nil),                 // 68: assay.v1.Opening
+	(*Ballot)(nil),                  // 69: assay.v1.Ballot
+	(*Receipt)(nil),                 // 70: assay.v1.Receipt
+	(*Goodbye)(nil),                 // 71: assay.v1.Goodbye
+	(*Instruction)(nil),             // 72: assay.v1.Instruction
+	(*Enrolment)(nil),               // 73: assay.v1.Enrolment
+	(*Order)(nil),                   // 74: assay.v1.Order
+	(*OwnerOrder)(nil),              // 75: assay.v1.OwnerOrder
+	(*Finding)(nil),                 // 76: assay.v1.Finding
+	(*Keeper)(nil),                  // 77: assay.v1.Keeper
+	(*Backup)(nil),                  // 78: assay.v1.Backup
+	(*Succession)(nil),              // 79: assay.v1.Succession
+	(*AsOf)(nil),                    // 80: assay.v1.AsOf
+	(*Fact)(nil),                    // 81: assay.v1.Fact
+	(*HostRecord)(nil),              // 82: assay.v1.HostRecord
+	(*Line)(nil),                    // 83: assay.v1.Line
+	(*Figures)(nil),                 // 84: assay.v1.Figures
+	(*OrderSummary)(nil),            // 85: assay.v1.OrderSummary
+	(*PastOrder)(nil),               // 86: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 87: assay.v1.Cutoff
+	(*Class)(nil),                   // 88: assay.v1.Class
+	(*Network)(nil),                 // 89: assay.v1.Network
+	(*Checkpoint)(nil),              // 90: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 91: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	60,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	61,  // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	62,  // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	61,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	62,  // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	63,  // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,   // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	63,  // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	64,  // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
-	65,  // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	66,  // 7: assay.v1.PostClaimResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	65,  // 8: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
-	67,  // 9: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	66,  // 10: assay.v1.PostOpeningResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	68,  // 11: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	69,  // 12: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	66,  // 13: assay.v1.PostBallotResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	70,  // 14: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	71,  // 15: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
-	72,  // 16: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
-	73,  // 17: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	74,  // 18: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
-	75,  // 19: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	62,  // 20: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	63,  // 21: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	63,  // 22: assay.v1.GetStatusResponse.ordered:type_name -> assay.v1.Roster
-	76,  // 23: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	77,  // 24: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	62,  // 25: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	59,  // 26: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	59,  // 27: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	78,  // 28: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	79,  // 29: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
-	62,  // 30: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	79,  // 31: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 32: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
-	60,  // 33: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	79,  // 34: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 35: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	60,  // 36: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	79,  // 37: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 38: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
-	80,  // 39: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	80,  // 40: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	80,  // 41: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	79,  // 42: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 43: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
-	37,  // 44: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	79,  // 45: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 46: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
-	81,  // 47: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	79,  // 48: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 49: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
-	81,  // 50: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	79,  // 51: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 52: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
-	81,  // 53: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	79,  // 54: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 55: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
-	82,  // 56: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	79,  // 57: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 58: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
-	83,  // 59: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
-	79,  // 60: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
-	79,  // 61: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
-	84,  // 62: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
-	79,  // 63: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 64: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	60,  // 65: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	85,  // 66: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	86,  // 67: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	87,  // 68: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	88,  // 69: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	89,  // 70: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	90,  // 71: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	62,  // 72: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	80,  // 73: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	81,  // 74: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	89,  // 75: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	57,  // 76: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	56,  // 77: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
-	24,  // 78: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,   // 79: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,   // 80: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,   // 81: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
-	7,   // 82: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	9,   // 83: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	11,  // 84: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	17,  // 85: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13,  // 86: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	15,  // 87: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	19,  // 88: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	21,  // 89: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	23,  // 90: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	28,  // 91: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	30,  // 92: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	32,  // 93: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	34,  // 94: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	36,  // 95: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	39,  // 96: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	41,  // 97: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	43,  // 98: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	45,  // 99: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	47,  // 100: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	49,  // 101: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
-	51,  // 102: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
-	53,  // 103: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	55,  // 104: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	26,  // 105: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,   // 106: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,   // 107: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,   // 108: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
-	8,   // 109: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	10,  // 110: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	12,  // 111: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	18,  // 112: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14,  // 113: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	16,  // 114: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	20,  // 115: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	22,  // 116: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	24,  // 117: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	29,  // 118: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	31,  // 119: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	33,  // 120: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	35,  // 121: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	38,  // 122: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	40,  // 123: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	42,  // 124: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	44,  // 125: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	46,  // 126: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	48,  // 127: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	50,  // 128: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
-	52,  // 129: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
-	54,  // 130: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	58,  // 131: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	27,  // 132: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	106, // [106:133] is the sub-list for method output_type
-	79,  // [79:106] is the sub-list for method input_type
-	79,  // [79:79] is the sub-list for extension type_name
-	79,  // [79:79] is the sub-list for extension extendee
-	0,   // [0:79] is the sub-list for field type_name
+	64,  // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	65,  // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
+	66,  // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	67,  // 7: assay.v1.PostClaimResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	66,  // 8: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
+	68,  // 9: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	67,  // 10: assay.v1.PostOpeningResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	69,  // 11: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	70,  // 12: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	67,  // 13: assay.v1.PostBallotResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	71,  // 14: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	72,  // 15: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
+	73,  // 16: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
+	74,  // 17: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	75,  // 18: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	18,  // 19: assay.v1.PostOrderRequest.recall:type_name -> assay.v1.OrderRecall
+	76,  // 20: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	63,  // 21: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	64,  // 22: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	64,  // 23: assay.v1.GetStatusResponse.ordered:type_name -> assay.v1.Roster
+	77,  // 24: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	78,  // 25: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	63,  // 26: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	60,  // 27: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	60,  // 28: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	79,  // 29: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	80,  // 30: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
+	63,  // 31: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	80,  // 32: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 33: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
+	61,  // 34: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	80,  // 35: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 36: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	61,  // 37: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	80,  // 38: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 39: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
+	81,  // 40: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	81,  // 41: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	81,  // 42: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	80,  // 43: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 44: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
+	38,  // 45: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	80,  // 46: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 47: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
+	82,  // 48: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	80,  // 49: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 50: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
+	82,  // 51: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	80,  // 52: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 53: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
+	82,  // 54: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	80,  // 55: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 56: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
+	83,  // 57: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	80,  // 58: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 59: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
+	84,  // 60: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	80,  // 61: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
+	80,  // 62: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
+	85,  // 63: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	80,  // 64: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 65: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	61,  // 66: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	86,  // 67: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	87,  // 68: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	88,  // 69: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	89,  // 70: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	90,  // 71: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	91,  // 72: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	63,  // 73: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	81,  // 74: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	82,  // 75: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	90,  // 76: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	58,  // 77: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	57,  // 78: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
+	25,  // 79: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,   // 80: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,   // 81: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,   // 82: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
+	7,   // 83: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	9,   // 84: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	11,  // 85: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	17,  // 86: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13,  // 87: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	15,  // 88: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	20,  // 89: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	22,  // 90: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	24,  // 91: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	29,  // 92: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	31,  // 93: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	33,  // 94: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	35,  // 95: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	37,  // 96: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	40,  // 97: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	42,  // 98: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	44,  // 99: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	46,  // 100: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	48,  // 101: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	50,  // 102: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	52,  // 103: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	54,  // 104: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	56,  // 105: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	27,  // 106: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,   // 107: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,   // 108: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,   // 109: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
+	8,   // 110: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	10,  // 111: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	12,  // 112: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	19,  // 113: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14,  // 114: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	16,  // 115: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	21,  // 116: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	23,  // 117: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	25,  // 118: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	30,  // 119: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	32,  // 120: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	34,  // 121: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	36,  // 122: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	39,  // 123: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	41,  // 124: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	43,  // 125: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	45,  // 126: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	47,  // 127: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	49,  // 128: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	51,  // 129: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	53,  // 130: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	55,  // 131: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	59,  // 132: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	28,  // 133: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	107, // [107:134] is the sub-list for method output_type
+	80,  // [80:107] is the sub-list for method input_type
+	80,  // [80:80] is the sub-list for extension type_name
+	80,  // [80:80] is the sub-list for extension extendee
+	0,   // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -4588,7 +4656,7 @@ func file_assay_v1_api_proto_init() {
 	file_assay_v1_bulletin_proto_init()
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
-	file_assay_v1_api_proto_msgTypes[58].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[59].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -4605,7 +4673,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
