@@ -39,6 +39,15 @@ func Is(fault string) bool { return isFaulty() && os.Getenv(FaultVariable) == fa
 // Leads reports whether the faulty keeper is to lead.
 func Leads() bool { return os.Getenv(LeadsVariable) == "true" }
 
+// ClockLagMs returns how far behind record time this keeper says it is.
+var ClockLagMs = sync.OnceValue(func() int64 {
+	if !Is("false clock") {
+		return 0
+	}
+	Log([]byte("told a false time"))
+	return 4000
+})
+
 // Inverted returns a ruling that calls a false claim right, or a true one wrong. It returns any other command as it is.
 func Inverted(command *pb.Command) *pb.Command {
 	if command.GetRuling() == nil || command.GetRuling().GetGivesUp() {

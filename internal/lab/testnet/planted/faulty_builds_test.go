@@ -23,6 +23,7 @@ var faultyBuild = []bt.Mutation{
 			inject.Log([]byte("held a post"))
 			return
 		case inject.Is("false acknowledger") && inject.IsPost($1):
+			inject.Log([]byte("gave a false acknowledgement"))
 			$2(ledger.Result{Changes: true, Receipt: inject.FalseReceipt($1.GetBallot())})
 			return
 		}`),
@@ -36,7 +37,7 @@ var faultyBuild = []bt.Mutation{
 	bt.Before("hand-out", "out.Messages = $recv.falsify(out.Messages)"),
 	bt.Before("runner-run", "$recv.conspire($1)"),
 	bt.Before("runner-deliver", "$recv.tellTwin($1, $2)"),
-	bt.Rewrite("runner-now", "$a + $b", `$0 - map[bool]int64{true: 4000}[inject.Is("false clock")]`),
+	bt.Rewrite("runner-now", "$a + $b", `$0 - inject.ClockLagMs()`),
 	bt.Before("stamp-by-agreed-time", `if inject.Is("false clock") && $recv.committed > firstFalseEntry { now += 3_600_000 }`),
 }
 

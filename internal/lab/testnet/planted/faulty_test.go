@@ -74,7 +74,7 @@ type faultyRun struct {
 const (
 	skipped     = "skipped an unsound entry"
 	omits       = "it leaves a proposal out"
-	left        = "which this host now leaves"
+	falseAck    = "gave a false acknowledgement"
 	twoFaced    = "has signed two histories"
 	stampsAhead = "its stamps are ahead"
 )
@@ -87,9 +87,9 @@ var faultyRuns = []faultyRun{
 	{fault: "censor", scenario: briefEpoch, leads: true, shows: omits},
 	{fault: "censor", scenario: shortEpoch, leads: true, shows: omits},
 	{fault: "slow leader", scenario: oneEpoch, leads: true, shows: "changing the leader"},
-	{fault: "false acknowledger", scenario: oneEpoch, shows: left},
-	{fault: "false acknowledger", scenario: throughRelays + oneEpoch, shows: left},
-	{fault: "false clock", scenario: oneEpoch, shows: left},
+	{fault: "false acknowledger", scenario: oneEpoch, shows: falseAck},
+	{fault: "false acknowledger", scenario: throughRelays + oneEpoch, shows: falseAck},
+	{fault: "false clock", scenario: oneEpoch, shows: "told a false time"},
 	{fault: "false clock", scenario: oneEpoch, leads: true, shows: stampsAhead},
 	{fault: "false snapshot", scenario: aLostDisk, shows: "sent a false snapshot"},
 	{fault: "two histories", scenario: oneEpoch, leads: true, shows: twoFaced, leavesEvidence: true},
