@@ -93,6 +93,8 @@ type Write struct {
 	isApplied bool
 
 	end consensus.DiskEnd
+	// isQuick is set on the writes of the two rounds. The log guards them against damage only with its next sync.
+	isQuick bool
 	// rejoins is set if the keeper is Current once the write is durable.
 	rejoins bool
 }
@@ -107,7 +109,11 @@ func Persist(log *wal.Log, writes []Write) error {
 			return fmt.Errorf("writing the log: %w", err)
 		}
 	}
-	if err := log.Sync(); err != nil { // guard: sync-votes
+	sync := log.Flush
+	if slices.ContainsFunc(writes, func(w Write) bool { return !w.isQuick }) {
+		sync = log.Sync
+	}
+	if err := sync(); err != nil { // guard: sync-votes
 		return fmt.Errorf("syncing the log: %w", err)
 	}
 	return nil
@@ -219,7 +225,9 @@ func (n *Node) persist(w Write) {
 	n.writes++
 	w.number, w.end = n.writes, n.diskEnd()
 	w.meta = meta{Whole: n.whole, Committed: n.committed, State: n.state}
-	n.storedCommitted = n.committed
+	if !w.isQuick {
+		n.storedCommitted = n.committed
+	}
 	n.unwrittenBytes += w.bytes()
 	n.pace.BeginWrite()
 	n.out.Writes = append(n.out.Writes, w)
@@ -239,7 +247,7 @@ func (n *Node) store(s stretch) {
 		n.halt(fmt.Errorf("a bug would have replaced committed entry %d", s.parent.Index+1))
 		return
 	}
-	w := Write{first: s.parent.Index + 1}
+	w := Write{first: s.parent.Index + 1, isQuick: true}
 	for _, st := range s.steps {
 		item, _ := n.findItem(st.Item)
 		w.entries = append(w.entries, storedEntry{Kind: st.Kind, Stamp: st.Stamp, EndsBlock: st.EndsBlock, Data: item.Data})
@@ -251,8 +259,10 @@ func (n *Node) store(s stretch) {
 	n.persist(w)
 }
 
-// Written reports that writes are durable. Only here does a keeper come to owe a vote.
+// Written reports that the writes of one Persist are durable. Only here does a keeper come to owe a vote.
 func (n *Node) Written(writes []Write) {
+	n.oweGuardedLocks()
+	isGuarded := slices.ContainsFunc(writes, func(w Write) bool { return !w.isQuick })
 	for _, w := range writes {
 		n.written = w.number
 		n.unwrittenBytes -= w.bytes()
@@ -275,9 +285,11 @@ func (n *Node) Written(writes []Write) {
 			n.disk = w.end
 		}
 		if w.meta.State.Generation.Number == n.state.Generation.Number {
-			n.owed = w.meta.State.Owed() // guard: sign-what-is-durable
-			n.castVotes()
+			n.owe(w.meta.State.Owed(), isGuarded) // guard: sign-what-is-durable
 		}
+	}
+	if len(n.ballots.unguarded) > 0 && n.written == n.writes {
+		n.persist(Write{isQuick: true})
 	}
 }
 

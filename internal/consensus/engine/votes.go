@@ -17,6 +17,9 @@ type ballots struct {
 	tally voting.Tally
 	// cast has its last vote of each kind.
 	cast [voting.Complaint + 1]voting.Vote
+	// unguarded are statements of the second round that wait for one more sync. guarded is the last that has had it.
+	unguarded []voting.Statement
+	guarded   voting.Statement
 	// runs is its own list, by the roster's order, with zero for a keeper that it has not heard. No run is replaced before relistTick.
 	runs       []uint64
 	relistTick int64
@@ -71,6 +74,33 @@ func (n *Node) sign(draft voting.Vote) voting.Checked {
 	signed := n.state.Generation.Sign(draft, n.cfg.Keys.Sign)
 	n.ballots.cast[draft.Kind] = signed.Vote()
 	return signed
+}
+
+// owe takes what a durable state stands behind. A lock counts only once damage to it would halt the keeper, and not
+// pass for a torn write. The blocks before it are then guarded too, so nothing that is confirmed rests on less.
+func (n *Node) owe(statements []voting.Statement, isGuarded bool) {
+	b := &n.ballots
+	n.owed = slices.DeleteFunc(statements, func(s voting.Statement) bool {
+		waits := s.Kind == voting.Locked && s != b.guarded && !isGuarded // guard: lock-is-guarded
+		if waits && !slices.Contains(b.unguarded, s) {
+			b.unguarded = append(b.unguarded, s)
+		}
+		return waits
+	})
+	n.castVotes()
+}
+
+// oweGuardedLocks follows a sync, before the keeper owes anything by that sync's own writes.
+func (n *Node) oweGuardedLocks() {
+	b := &n.ballots
+	for len(b.unguarded) > 0 {
+		b.guarded, b.unguarded = b.unguarded[0], b.unguarded[1:]
+		isLocked := func(s voting.Statement) bool { return s.Kind == voting.Locked }
+		if b.guarded.View == n.state.View {
+			n.owed = append(slices.DeleteFunc(n.owed, isLocked), b.guarded)
+			n.castVotes()
+		}
+	}
 }
 
 // castVotes signs and sends what the keeper owes, unless it has. It signs again once it is sure, or its leader has a new list of runs.
@@ -157,7 +187,7 @@ func (n *Node) lockOn(c voting.Certified) {
 	}
 	if n.isVoter() && n.state.TakeLock(c) {
 		n.ballots.tally.Prune(&n.state)
-		n.persist(Write{}) // guard: store-lock
+		n.persist(Write{isQuick: true}) // guard: store-lock
 	}
 }
 

@@ -97,7 +97,8 @@ var bugs = []bug{
 	swap("unsure-stays-in-company", "$a == Restarted", "false"),
 	swap("rejoin-is-own", "$a.Item == $b", "true"),
 	instead("remember-votes", "$a = $b", "$a = voting.Start($b.Generation)"),
-	{"sync-votes", "$a.Sync()", `func() error { if inject.Has("sync-votes") { return nil }; return $0 }()`},
+	{"sync-votes", "sync()", `func() error { if inject.Has("sync-votes") { return nil }; return $0 }()`},
+	swap("lock-is-guarded", "!isGuarded", "false"),
 	swap("sign-what-is-durable", "$a.Owed()", "$recv.state.Owed()"),
 	never("beat-is-for-this-run"),
 
@@ -180,6 +181,7 @@ var scripts = map[string]string{
 	"halt-on-other-commit":       "TestALeaderThatCommitsTwoHistoriesAmongThreeOrFiveHaltsTheOthers",
 	"leaders-ration":             "TestOneKeeperFillsNoDisk/as_a_leader",
 	"list-is-steady":             "TestAKeeperThatClaimsRunAfterRunStopsNoColdStart",
+	"lock-is-guarded":            "TestDamageToAConfirmedEntrysLockIsNoTornWrite",
 	"lone-disk-may-be-old":       "TestADiskFromBeforeGrowthDoesNotRunAlone",
 	"name-only-the-guilty":       "TestLateOffersOfALeaderThatHasGoneAccuseNobody",
 	"offer-is-leaders":           "TestAFollowerCausesNoElectionAndHoldsNothingUp",

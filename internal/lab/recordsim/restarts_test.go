@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
 // Keeper 3 forgets that it elected keeper 4.
@@ -158,6 +159,35 @@ func TestAnEntryThatIsDamagedWhileItsKeeperRunsHaltsItAndNamesTheFile(t *testing
 	k.Tick()
 	_, err = k.Output()
 	c.want(err != nil && strings.Contains(err.Error(), ".segment is damaged"), "the node gave %v", err)
+}
+
+// The power fails just as a lone keeper confirms an entry, and any one byte of its log is then found damaged.
+func TestDamageToAConfirmedEntrysLockIsNoTornWrite(t *testing.T) {
+	c := running(t, 1)
+	k := c.at(1)
+	k.writeMs = 5
+	c.offer(1, "x")
+	c.until("the commit", func() bool { return c.has(1, "x") })
+	lock := new(k.State()).LockHead()
+	c.stop(1)
+	names, err := k.disk.List()
+	c.want(err == nil, "%v", err)
+	segments := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".segment") })
+	name := slices.Max(segments)
+	data, err := disk.ReadFile(k.disk, name)
+	c.want(err == nil, "%v", err)
+	for at := len(data) - 1; at >= 0; at -= sectorBytes {
+		damaged, flipped := k.disk.Clone(), bytes.Clone(data)
+		flipped[at] ^= 1
+		c.want(disk.WriteFile(damaged, name, flipped) == nil, "the disk takes no write")
+		log, err := wal.Open(damaged, logOptions)
+		if err != nil {
+			continue
+		}
+		if node, err := engine.NewNode(c.configure(k, log)); err == nil && new(node.State()).LockHead() != lock {
+			t.Fatalf("with byte %d of %d damaged, the keeper starts without its lock", at, len(data))
+		}
+	}
 }
 
 func TestAKeeperThatDropsALoggedEntryCatchesUpByASnapshot(t *testing.T) {

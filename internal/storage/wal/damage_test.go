@@ -91,6 +91,30 @@ func TestDamageToTheLastSyncIsAnErrorAfterAPowerCut(t *testing.T) {
 	}
 }
 
+func TestAFlushIsDurableAndTheNextOneGuardsItAgainstDamage(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for name, next := range map[string]func(*Log) error{
+		"a sync":              (*Log).Sync,
+		"an empty flush":      (*Log).Flush,
+		"a flush of an entry": func(l *Log) error { return errors.Join(l.Append(nil, randomEntries(rng, 2, 1, 1)), l.Flush()) },
+	} {
+		d := memdisk.New()
+		l := must(Open(d, Options{}))
+		check(t, errors.Join(l.Append(nil, randomEntries(rng, 1, 1, 1)), l.Flush()))
+		cut := d.Clone()
+		cut.Crash(nil)
+		if last := must(must(Open(cut, Options{})).LastIndex()); last != 1 {
+			t.Fatalf("after a power cut the log ends at %d", last)
+		}
+		check(t, next(l))
+		d.Crash(nil)
+		must(must(d.Edit(segmentName(1))).WriteAt([]byte{0xFF}, l.index.places[0].offset+10))
+		if _, err := Open(d, Options{}); damagedPath(err) == "" {
+			t.Errorf("after %s, damage gave %v", name, err)
+		}
+	}
+}
+
 // Released logs, and one that stopped while it started a segment, do not say that a segment has a successor.
 func TestOpeningMarksEverySegmentThatHasASuccessor(t *testing.T) {
 	whole, l := populated(t)

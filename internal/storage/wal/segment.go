@@ -19,7 +19,8 @@ type segment struct {
 	file     disk.File // guard: segment-file
 	size     int64     // the end of the last whole batch or padding
 	synced   int64
-	nextMark int // which mark to overwrite
+	unmarked bool // no mark says yet that so much is synced
+	nextMark int  // which mark to overwrite
 	// continued is set if the next segment is known to have been created.
 	continued bool
 }
@@ -68,15 +69,28 @@ func (s *segment) pad() error {
 // sync makes the segment durable and then marks it so. The mark needs a sync of its
 // own: without it, damage to what was acknowledged last would look like a torn tail.
 func (s *segment) sync() error {
+	if err := s.flush(); err != nil {
+		return err
+	}
+	s.unmarked = false
+	return s.writeMark(s.number)
+}
+
+// flush makes the segment durable, and in the same sync marks what was durable before.
+func (s *segment) flush() error {
 	if err := s.pad(); err != nil {
 		return err
 	}
-	if err := s.file.Sync(); err != nil {
+	sync := s.file.Sync
+	if s.unmarked {
+		sync = func() error { return s.writeMark(s.number) }
+	}
+	if err := sync(); err != nil {
 		return err
 	}
 	s.file.Release(s.synced, s.size)
-	s.synced = s.size
-	return s.writeMark(s.number)
+	s.synced, s.unmarked = s.size, s.synced < s.size
+	return nil
 }
 
 // markContinued notes that the next segment exists, so that its loss is noticed.

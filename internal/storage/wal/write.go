@@ -56,10 +56,16 @@ func checkMeta(meta []byte) error {
 }
 
 // Sync makes every earlier write durable. It is free if there was none.
-func (l *Log) Sync() error {
+func (l *Log) Sync() error { return l.makeDurable(l.sync) }
+
+// Flush is Sync in half the time. But until the next call of either, damage to the writes
+// that it made durable is taken for a torn tail, and they are cut off without an error.
+func (l *Log) Flush() error { return l.makeDurable(l.flush) }
+
+func (l *Log) makeDurable(sync func() error) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	return l.attempt(l.sync) // guard: sync-segment
+	return l.attempt(sync) // guard: sync-segment
 }
 
 func (s state) with(hard *raftpb.HardState) state {
@@ -84,6 +90,13 @@ func (l *Log) tail() *segment { return l.segments[len(l.segments)-1] }
 func (l *Log) sync() error {
 	if tail := l.tail(); tail.synced < tail.size {
 		return tail.sync()
+	}
+	return l.flush()
+}
+
+func (l *Log) flush() error {
+	if tail := l.tail(); tail.synced < tail.size || tail.unmarked {
+		return tail.flush()
 	}
 	return nil
 }
