@@ -9,6 +9,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | page | decided or measured |
 | --- | --- |
 | [Signed votes](signed-votes.md) | Two rounds of votes in place of Raft: the options, the choices in building it, and the wrong guesses. |
+| [Six keepers](six-keepers.md) | Why six in three sites, what the sixth costs, and what the change of engine broke. |
 | [Simulating the record beside a liar](simulating-the-record.md) | Twins, old disks and partitions on the real engine, and what they found. |
 | [The handover from Raft](handover.md) | The end of Raft's log is the new engine's first snapshot: two seals and one write, and no new message. |
 | [What became of the Raft replica's fault tests](replica-tests-on-signed-votes.md) | Which are ported to the new engine, and which have no meaning there. |
