@@ -1,9 +1,7 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"iter"
 	"slices"
@@ -11,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelgrid.example/assay/internal/support/bounded"
+	"connectrpc.com/connect"
+
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
-	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -24,8 +22,9 @@ import (
 
 // docs/bulletins.md states these values.
 const (
-	// bulletinStreams outlast one frozen site, or one server that lies.
-	bulletinStreams = 2
+	// A client's home gives way to a path that has had a revision for behindAfter, while it has not.
+	behindAfter      = 2 * time.Second
+	firstStreamPause = 50 * time.Millisecond
 	// bulletinBeat is how often a stream repeats its newest bulletin.
 	bulletinBeat = 15 * time.Second
 	// A running record has an entry every 5 s. A stream whose newest bulletin is older than staleAfter, when its beat is due, is left.
@@ -56,7 +55,7 @@ type Bulletin struct {
 // Bulletins yields the newest bulletin, then one for each new revision as soon as two keepers have applied it, and otherwise one about
 // every 15 s. Indexes only rise, and a caller that is slow gets only the newest. It needs rules 7, and ends only with ctx, with that error.
 //
-// It keeps two streams, in different sites. Each begins with a majority of keepers signing the time for a random
+// It keeps two streams in different sites, or three in a small network. Each begins with a majority of keepers signing the time for a random
 // number, so no server can pass off old news as current. One that lies or falls behind is replaced.
 func (c *Client) Bulletins(ctx context.Context) iter.Seq2[Bulletin, error] {
 	return func(yield func(Bulletin, error) bool) {
@@ -64,7 +63,7 @@ func (c *Client) Bulletins(ctx context.Context) iter.Seq2[Bulletin, error] {
 		var running sync.WaitGroup
 		defer running.Wait()
 		defer stop()
-		s := &subscription{client: c}
+		s := c.subscribe()
 		running.Go(func() { s.run(streaming) })
 		for index := uint64(0); ctx.Err() == nil; {
 			changed := s.onChange.Wait()
@@ -79,15 +78,15 @@ func (c *Client) Bulletins(ctx context.Context) iter.Seq2[Bulletin, error] {
 	}
 }
 
-// subscription is two streams, and what they have brought.
+// subscription is a stream on each of a client's paths, and what they have brought.
 type subscription struct {
 	client *Client
 	// host, if set, shows each server whose the stream is.
 	host     *protocol.Signer
 	onChange wake.Signal
-	forHost  bool
-	// idle is set while the rules have no bulletins.
-	idle atomic.Bool
+	// idle is set while the rules have no bulletins. onServed fires when keepers have shown in another way that they serve.
+	idle     atomic.Bool
+	onServed wake.Signal
 	// failures counts the tries at a stream that have ended.
 	failures atomic.Int64
 
@@ -98,26 +97,44 @@ type subscription struct {
 	renewAt time.Time
 	// early is one keeper's news of a challenge that newest lacks, until the host takes them.
 	early *pb.News
-	// alive counts the streams that have brought a current bulletin, and have not ended.
-	alive int
-	// inUse are the servers that have a stream, and failed those whose streams have ended, the latest last.
-	inUse, failed []*endpoint
+	// alive has the revision of each stream that has brought a current bulletin, and has not ended.
+	alive map[*bulletinStream]uint64
+	// pauses follow the streams that fail.
+	pauses retry.Pauses
 }
 
+func (c *Client) subscribe() *subscription {
+	return &subscription{client: c, alive: map[*bulletinStream]uint64{}, pauses: retry.Doubling(firstStreamPause, bulletinBeat)}
+}
+
+// run follows the client's paths until ctx ends.
 func (s *subscription) run(ctx context.Context) {
 	s.client.cluster.closed.Store(false)
 	var running sync.WaitGroup
-	for range bulletinStreams {
-		running.Go(func() { s.keepStream(ctx) })
-	}
-	// A small network's servers have room for a third.
-	if s.forHost {
-		s.awaitLife(ctx)
-		if schedule.Paths(s.client.signed.hosts(), len(s.client.cluster.members.Load().endpoints)) > bulletinStreams {
-			s.keepStream(ctx)
+	defer running.Wait()
+	for streams := map[*endpoint]context.CancelFunc{}; ctx.Err() == nil; {
+		// The number of paths goes by the crowd, which the news show.
+		news := s.onChange.Wait()
+		paths, moved := s.client.paths()
+		for e, stop := range streams {
+			if !slices.Contains(paths, e) {
+				stop()
+				delete(streams, e)
+			}
+		}
+		for _, e := range paths {
+			if streams[e] == nil {
+				streaming, stop := context.WithCancel(ctx)
+				streams[e] = stop
+				running.Go(func() { s.keepStream(streaming, e) })
+			}
+		}
+		select {
+		case <-moved:
+		case <-news:
+		case <-ctx.Done():
 		}
 	}
-	running.Wait()
 }
 
 // latest returns the newest bulletin, and whether a stream will bring the next.
@@ -126,14 +143,7 @@ func (s *subscription) latest() (_ Bulletin, alive bool) {
 	defer s.mu.Unlock()
 	b := s.newest
 	b.Now, b.Within = s.clock.now(), s.clock.took
-	return b, s.alive > 0
-}
-
-func (s *subscription) countAlive(more int) {
-	defer s.onChange.Fire()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.alive += more
+	return b, len(s.alive) > 0
 }
 
 // clockReading is what a majority of keepers signed, with when that came and how long it took.
@@ -165,200 +175,68 @@ func (s *subscription) isClockDue() bool {
 	return time.Now().After(s.renewAt)
 }
 
-func (s *subscription) keepStream(ctx context.Context) {
-	for pauses := retry.Doubling(firstPause, bulletinBeat); ctx.Err() == nil; {
-		openedAt := time.Now()
+// keepStream has a server replaced if the fault is its own. In an outage no other would do better, and a crowd would dial them all.
+func (s *subscription) keepStream(ctx context.Context, e *endpoint) {
+	for ctx.Err() == nil {
+		served := s.onServed.Wait()
 		if s.idle.Load() {
-			pauses.Reset()
-			sleep(ctx, time.Second)
-		} else if e := s.take(); e != nil {
-			s.follow(ctx, e)
-			s.leave(e)
+			wake.Sleep(ctx, clocksLife, served)
+			continue
 		}
+		stream, openedAt := &bulletinStream{subscription: s}, time.Now()
+		err := stream.follow(ctx, e)
+		served = s.onServed.Wait()
+		s.mu.Lock()
+		_, wasAlive := s.alive[stream]
+		delete(s.alive, stream)
+		if wasAlive && time.Since(openedAt) > bulletinBeat {
+			s.pauses.Reset()
+		}
+		isToBlame, pause := len(s.alive) > 0 || !wasAlive && !isServersRefusal(err), s.pauses.NextBackOff()
+		s.mu.Unlock()
 		s.failures.Add(1)
 		s.onChange.Fire()
-		if time.Since(openedAt) > bulletinBeat+staleAfter {
-			pauses.Reset()
+		if wake.Sleep(ctx, retry.Jitter(pause), served) && isToBlame && !s.idle.Load() {
+			s.client.route.fault(e)
 		}
-		_ = retry.Wait(ctx, pauses.NextBackOff(), nil) // the loop notices the end of ctx
 	}
 }
 
-// take returns the best server that has no stream, or nil. Those that have not failed come first, and of them those in another site.
-func (s *subscription) take() *endpoint {
-	choices := s.client.choices(true)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.failed = slices.DeleteFunc(s.failed, func(e *endpoint) bool { return !slices.Contains(choices, e) })
-	choices = slices.DeleteFunc(choices, func(e *endpoint) bool { return slices.Contains(s.inUse, e) })
-	if len(choices) == 0 {
-		return nil
-	}
-	if len(s.inUse) > 0 {
-		slices.SortStableFunc(choices, firstIf(func(e *endpoint) bool { return !s.client.cluster.members.Load().placed.isNear(s.inUse[0], e) }))
-	}
-	best := slices.MinFunc(choices, func(a, b *endpoint) int { return slices.Index(s.failed, a) - slices.Index(s.failed, b) })
-	s.inUse = append(s.inUse, best)
-	return best
-}
+func isServersRefusal(err error) bool { return isRefusal(err) || connect.IsWireError(err) }
 
-func (s *subscription) leave(e *endpoint) {
+// offer keeps a stream's bulletin, unless it is outdated, and returns its age.
+func (s *subscription) offer(from *bulletinStream, b *pb.Bulletin, news *pb.News) (age time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	isIt := func(other *endpoint) bool { return other == e }
-	s.inUse, s.failed = slices.DeleteFunc(s.inUse, isIt), append(slices.DeleteFunc(s.failed, isIt), e)
-}
-
-// offer keeps a bulletin, unless it is outdated. It returns its age, and whether it is current.
-func (s *subscription) offer(b *pb.Bulletin, news *pb.News) (age time.Duration, current bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := s.clock.now()
+	now, e := s.clock.now(), news.GetEpoch()
 	age = time.Duration(now-b.GetStamp()) * time.Millisecond
 	// A sound server can be a revision behind the keepers for a moment, and then sends the next at once.
-	current = news.GetEpoch().GetRevision() >= s.clock.Revision && age <= staleAfter
-	if current && b.GetIndex() > s.newest.Index {
-		s.newest = Bulletin{Index: b.GetIndex(), Stamp: b.GetStamp(), News: news}
-		s.client.signed.noteTime(now, time.Now())
-		s.client.noteNews(news.GetEpoch(), news.GetHosts())
-		s.onChange.Fire()
+	if e.GetRevision() < s.clock.Revision || age > staleAfter {
+		return age
 	}
-	return age, current
-}
-
-// follow reads one server's stream until that fails, and tells the client's observer why.
-func (s *subscription) follow(ctx context.Context, e *endpoint) {
-	c := s.client
-	request := &pb.StreamBulletinsRequest{BeatMs: bulletinBeat.Milliseconds()}
-	if s.host != nil {
-		hash := envelope.PresenceAtKeeper(s.host.Network, e.id)
-		if e.relay {
-			hash = envelope.PresenceAtRelay(s.host.Network, e.id)
-		}
-		request.Presence = &pb.Presence{Host: s.host.Public(), Signature: s.host.Sign(hash)}
+	defer s.onChange.Fire()
+	s.alive[from] = e.GetRevision()
+	if b.GetIndex() <= s.newest.Index {
+		return age
 	}
-	a := c.begin(ctx, e, request, 0)
-	defer a.end()
-	stream := &bulletinStream{attempt: a, subscription: s}
-	err := stream.readClocks()
-	if err == nil {
-		request.KnownGeneration, request.KnownRelays = c.cluster.knownGeneration(), c.Relays().GetGeneration()
-		err = stream.receive(request)
+	// Servers do not push the revision that a challenge follows at once.
+	if e.GetRevision() > s.newest.News.GetEpoch().GetRevision() && e.GetPhase() != pb.Phase_PHASE_CHALLENGE {
+		time.AfterFunc(behindAfter+time.Duration(news.GetHosts())*crowdWait, func() { s.leaveIfBehind(from.endpoint, e.GetRevision()) })
 	}
-	a.report(nil, a.refusalFor(ctx, err))
+	s.newest = Bulletin{Index: b.GetIndex(), Stamp: b.GetStamp(), News: news}
+	s.client.signed.noteTime(now, time.Now())
+	s.client.noteNews(e, news.GetHosts())
+	return age
 }
 
-// bulletinStream is one stream's state.
-type bulletinStream struct {
-	*attempt
-	subscription *subscription
-	// encoded is the last news that the server has sent.
-	encoded []byte
-	// earlyAfter is the last revision after which it has sent early news.
-	earlyAfter uint64
-}
-
-func (s *bulletinStream) readClocks() error {
-	ctx, cancel := context.WithTimeout(s.ctx, clocksLimit)
-	defer cancel()
-	cluster := s.client.cluster
-	request := &pb.ReadClocksRequest{Nonce: make([]byte, bulletins.NonceSize), KnownGeneration: cluster.knownGeneration()}
-	_, _ = rand.Read(request.GetNonce()) // it never fails
-	answer, askedAt := new(pb.ReadClocksResponse), time.Now()
-	if err := callForUnsigned(ctx, api.BulletinServiceReadClocksProcedure, request, answer); err != nil {
-		return err
-	}
-	cluster.learn(answer.GetRoster())
-	present, err := cluster.checker().Clocks(request.GetNonce(), answer, time.Since(askedAt))
-	if err != nil {
-		return err
-	}
-	s.subscription.noteClock(clockReading{present, time.Now(), time.Since(askedAt)})
-	return nil
-}
-
-func (c *cluster) checker() bulletins.Checker {
-	return bulletins.Checker{Network: c.networkID, Roster: c.members.Load().roster}
-}
-
-func (s *bulletinStream) receive(request *pb.StreamBulletinsRequest) error {
-	overdue := time.AfterFunc(clocksLimit, func() { s.cancel(errStale) })
-	defer overdue.Stop()
-	alive := 0
-	defer func() { s.subscription.countAlive(-alive) }()
-	return streamFrom(s.ctx, request, func(message *pb.StreamBulletinsResponse) error {
-		news, err := s.check(message)
-		if err != nil {
-			return err
-		}
-		age, current := s.subscription.offer(message.GetBulletin(), news)
-		if age > staleAfter {
-			return errStale
-		}
-		if current && alive == 0 {
-			alive = 1
-			s.subscription.countAlive(alive)
-		}
-		s.takeEarly(news, message.GetEarlyNews())
-		overdue.Reset(bulletinBeat + staleAfter - max(age, 0))
-		// A bulletin from the future shows that this machine's clock has stood still.
-		if s.subscription.isClockDue() || age < -time.Second {
-			return s.readClocks()
-		}
-		return nil
-	})
-}
-
-// takeEarly passes on a keeper's own news of a challenge, once for each revision that two have signed.
-func (s *bulletinStream) takeEarly(signed *pb.News, encoded []byte) {
-	early, revision := new(pb.News), signed.GetEpoch().GetRevision()
-	if len(encoded) == 0 || revision <= s.earlyAfter || bounded.Small.Unmarshal(encoded, early) != nil {
-		return
-	}
-	s.earlyAfter = revision
-	s.subscription.swapEarly(early)
-	s.subscription.onChange.Fire()
-}
-
-func (s *subscription) swapEarly(next *pb.News) (was *pb.News) {
+// leaveIfBehind moves the client's calls to a server that has brought a revision, if its home has a stream and has not.
+func (s *subscription) leaveIfBehind(ahead *endpoint, revision uint64) {
+	home := s.client.route.current()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	was, s.early = s.early, next
-	return was
-}
-
-// check returns a message's news, if two keepers have signed them.
-func (s *bulletinStream) check(message *pb.StreamBulletinsResponse) (*pb.News, error) {
-	cluster, b := s.client.cluster, message.GetBulletin()
-	cluster.followAll(&pb.Followed{Roster: message.GetRoster(), Relays: message.GetRelays()})
-	cluster.watchedAt.Store(new(time.Now()))
-	if len(message.GetNews()) > 0 {
-		s.encoded = message.GetNews()
+	for stream, has := range s.alive {
+		if stream.endpoint == home && has < revision {
+			s.client.route.move(home, ahead)
+		}
 	}
-	news, err := bulletins.ReadNews(b, s.encoded)
-	return news, cmp.Or(err, cluster.checker().Bulletin(b))
-}
-
-// streamFrom reads the stream of its context's endpoint, in frames or else over Connect. It always ends with an error.
-func streamFrom(ctx context.Context, request *pb.StreamBulletinsRequest, take func(*pb.StreamBulletinsResponse) error) error {
-	framed, err := endpointOf(ctx).open(ctx)
-	if err != nil {
-		return err
-	}
-	if framed != nil {
-		part := new(pb.StreamBulletinsResponse)
-		err = framed.Stream(ctx, api.BulletinServiceStreamBulletinsProcedure, request, part, maxBulletinBytes, func() error { return take(part) })
-		return cmp.Or(err, errStreamEnded)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := bulletinService.StreamBulletins(ctx, request)
-	if err != nil {
-		return err
-	}
-	for err == nil && stream.Receive() {
-		err = take(stream.Msg())
-	}
-	cancel() // or closing would wait for the server
-	return cmp.Or(err, stream.Err(), stream.Close(), errStreamEnded)
 }

@@ -35,7 +35,7 @@ type HostSession struct {
 
 // ForHost returns a session for the host that signs with a key. Its streams end with life.
 func (c *Client) ForHost(life context.Context, host protocol.Signer) *HostSession {
-	s := &HostSession{Client: c, life: life, host: host.Public(), news: &subscription{client: c, forHost: true}}
+	s := &HostSession{Client: c, life: life, host: host.Public(), news: c.subscribe()}
 	if len(host.For) == 0 {
 		s.news.host = &host
 	}

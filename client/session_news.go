@@ -139,6 +139,7 @@ func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.Wa
 	s.known.Store(agreed)
 	s.unconfirmed.Store(false)
 	s.news.idle.Store(protocol.RulesOf(agreed.GetEpoch()) < protocol.Version7)
+	s.news.onServed.Fire()
 	return agreed, nil
 }
 
@@ -170,7 +171,10 @@ func (s *subscription) await(ctx context.Context, wait time.Duration, wanted fun
 	}
 }
 
-func (s *subscription) isOpening() bool { return s.failures.Load() < bulletinStreams }
+// isOpening reports whether one of the first two streams may be on its first try.
+func (s *subscription) isOpening() bool {
+	return s.failures.Load() < min(2, int64(len(s.client.cluster.members.Load().endpoints))) && !s.idle.Load()
+}
 
 // awaitLife returns once a stream is alive.
 func (s *subscription) awaitLife(ctx context.Context) {
