@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/bounded"
@@ -21,6 +22,8 @@ type bulletinStream struct {
 	encoded []byte
 	// earlyAfter is the last revision after which it has sent early news.
 	earlyAfter uint64
+	// misled is set if the server has sent what is false or stale, or has fallen silent.
+	misled atomic.Bool
 }
 
 // follow reads one server's stream until that fails, and tells the client's observer why.
@@ -58,6 +61,7 @@ func (s *bulletinStream) readClocks() error {
 	cluster.learn(answer.GetRoster())
 	present, err := cluster.checker().Clocks(request.GetNonce(), answer, time.Since(askedAt))
 	if err != nil {
+		s.misled.Store(true)
 		return err
 	}
 	s.subscription.noteClock(clockReading{present, time.Now(), time.Since(askedAt)})
@@ -69,16 +73,20 @@ func (c *cluster) checker() bulletins.Checker {
 }
 
 func (s *bulletinStream) receive(request *pb.StreamBulletinsRequest) error {
-	overdue := time.AfterFunc(clocksLimit, func() { s.cancel(errStale) })
+	overdue := time.AfterFunc(clocksLimit, func() {
+		s.misled.Store(true)
+		s.cancel(errStale)
+	})
 	defer overdue.Stop()
 	return streamFrom(s.ctx, request, func(message *pb.StreamBulletinsResponse) error {
 		news, err := s.check(message)
-		if err != nil {
-			return err
+		var age time.Duration
+		if err == nil {
+			age = s.subscription.offer(s, message.GetBulletin(), news)
 		}
-		age := s.subscription.offer(s, message.GetBulletin(), news)
-		if age > staleAfter {
-			return errStale
+		if err != nil || age > staleAfter {
+			s.misled.Store(true)
+			return cmp.Or(err, errStale)
 		}
 		s.takeEarly(news, message.GetEarlyNews())
 		overdue.Reset(bulletinBeat + staleAfter - max(age, 0))

@@ -198,6 +198,10 @@ func (s *subscription) keepStream(ctx context.Context, e *endpoint) {
 		s.onChange.Fire()
 		if wake.Sleep(ctx, retry.Jitter(pause), served) && isToBlame && !s.idle.Load() {
 			s.client.route.fault(e)
+			// One that is only down gets its hosts back later.
+			if stream.misled.Load() {
+				s.client.route.demote(e)
+			}
 		}
 	}
 }
