@@ -234,5 +234,9 @@ func (r *route) demote(e *endpoint) (first *endpoint) {
 	if at := slices.Index(r.order, e); at >= 0 {
 		r.order = append(slices.Delete(r.order, at, at+1), e)
 	}
+	// A client that has left it has no cause to move again.
+	if at := slices.Index(r.order, r.home); at >= 0 && r.home != e {
+		r.order = slices.Insert(slices.Delete(r.order, at, at+1), 0, r.home)
+	}
 	return r.order[0]
 }
