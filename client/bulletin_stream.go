@@ -29,7 +29,7 @@ type bulletinStream struct {
 // follow reads one server's stream until that fails, and tells the client's observer why.
 func (s *bulletinStream) follow(ctx context.Context, e *endpoint) error {
 	c, host := s.subscription.client, s.subscription.host
-	request := &pb.StreamBulletinsRequest{BeatMs: bulletinBeat.Milliseconds()}
+	request := &pb.StreamBulletinsRequest{BeatMs: bulletinBeat.Milliseconds(), Spare: e != c.route.current()}
 	if host != nil {
 		hash := envelope.PresenceAtKeeper(host.Network, e.id)
 		if e.relay {

@@ -202,6 +202,7 @@ func (s *subscription) keepStream(ctx context.Context, e *endpoint) {
 			if stream.misled.Load() {
 				s.client.route.demote(e)
 			}
+			sleep(ctx, firstStreamPause) // ctx ends by then, unless there is no other server
 		}
 	}
 }

@@ -109,11 +109,13 @@ func (p *pulse) takeBack(since int64) {
 	p.serving = false
 }
 
-// retractLastClaims takes back the service just before the seal, if the heartbeat that would report it is overdue behind
-// posts. Those claims are stamped too late to count in full, so the seal must move and hosts post again.
-func (p *pulse) retractLastClaims(b *beat, now time.Duration, view *ledger.View) {
+// retractLastClaims takes back the service just before the seal, if the heartbeat that would report it is overdue behind posts,
+// which are then stamped too late to count in full. So it does if the keeper loses its quorum before its notes are logged, since
+// whatever has cut it off may have cut off the last notes too. The seal must then move, and hosts post again.
+func (p *pulse) retractLastClaims(b *beat, now Moment, view *ledger.View) {
 	sealAt := view.Summary().GetSealAt()
-	if view.Phase() == pb.Phase_PHASE_WORK && b.until >= sealAt && !b.wasFree && p.overdue(b, now, view) {
+	isCutOff := !b.sent && now.OutOfService
+	if view.Phase() == pb.Phase_PHASE_WORK && b.until >= sealAt && (isCutOff || !b.wasFree && p.overdue(b, now.Now, view)) {
 		p.takeBack(sealAt - hitch(view).Milliseconds())
 	}
 }
@@ -166,7 +168,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	reported := heard
 	for _, b := range p.underWay {
 		reported = max(reported, b.until)
-		p.retractLastClaims(b, now.Now, view)
+		p.retractLastClaims(b, now, view)
 		c.sendIfFree(b, heard, now, view)
 	}
 	until := max(p.servedUntil(), p.awayUntil)

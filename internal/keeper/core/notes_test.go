@@ -28,6 +28,8 @@ type sealing struct {
 	keepers []keeper
 	// silent keepers propose nothing.
 	silent map[int]bool
+	// cutOff keepers have no quorum.
+	cutOff bool
 	now    int64
 	// The log commits each entry after delayMs.
 	delayMs     int64
@@ -96,7 +98,7 @@ func (s *sealing) step() {
 		s.apply(s.waiting[0])
 		s.waiting = s.waiting[1:]
 	}
-	now := core.Moment{Status: consensus.Status{Leader: 99}, Now: time.Duration(s.now) * time.Millisecond, Record: s.now}
+	now := core.Moment{Status: consensus.Status{Leader: 99}, Now: time.Duration(s.now) * time.Millisecond, Record: s.now, OutOfService: s.cutOff}
 	now.Commit = s.index - uint64(len(s.waiting))
 	now.Applied = now.Commit
 	for i, k := range s.keepers {
@@ -154,6 +156,22 @@ func TestTheFreezeWaitsForNotesHoweverSlowTheLog(t *testing.T) {
 	s.delayMs = 8000
 	if score := s.sealedScore(t, 0); score != 300 {
 		t.Errorf("the score is %d", score)
+	}
+}
+
+// Keepers notice only after a second that they are cut off, and the last notes may not have reached them.
+func TestTheSealMovesIfKeepersLoseTheirQuorumBeforeTheirNotesAreLogged(t *testing.T) {
+	s := newSealing(t, 5, 1, protocol.Version7)
+	s.runTo(s.epoch.GetSealAt() - 500)
+	s.hold([]*pb.Claim{s.claim(0, 300)})
+	s.delayMs = 8000
+	s.runTo(s.epoch.GetSealAt() + 500)
+	s.cutOff = true
+	s.runTo(s.epoch.GetSealAt() + 8000)
+	s.cutOff, s.delayMs = false, 100
+	s.runTo(s.epoch.GetSealAt() + 60_000)
+	if e := s.keepers[0].View().Summary(); e.GetSealAt() <= s.epoch.GetSealAt() {
+		t.Errorf("the epoch is {%v}", e)
 	}
 }
 
