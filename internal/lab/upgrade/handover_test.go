@@ -25,9 +25,14 @@ import (
 )
 
 var (
-	released  = flag.String("released", "", "the program of version 6; by default this one, told that it knows no later rules")
+	released  = flag.String("released", "", "the program of version 6; by default this one stands in for it")
 	hostCount = flag.Int("hosts", 4, "how many hosts TestTheHandover runs")
 )
+
+// asVersion6 makes this program know no later rules, and hear only Raft.
+var asVersion6 = []buildtest.Mutation{
+	buildtest.Rewrite("newest-rules", "Version7", "Version6"), buildtest.Rewrite("hear-signed-votes", "!$isRafts", "false"),
+}
 
 // handoverSteps returns what a keeper logs when it has applied the end of Raft's log, has stored that epoch, is about to replace its log, and has.
 func handoverSteps(firstEpoch uint64) []string {
@@ -41,7 +46,7 @@ func handoverSteps(firstEpoch uint64) []string {
 func TestTheHandover(t *testing.T) {
 	old, this := *released, get(buildtest.Program(t.TempDir()))
 	if old == "" {
-		old = get(buildtest.Program(t.TempDir(), buildtest.Rewrite("newest-rules", "Version7", "Version6")))
+		old = get(buildtest.Program(t.TempDir(), asVersion6...))
 	}
 	t.Run("one is left behind", func(t *testing.T) {
 		t.Parallel()

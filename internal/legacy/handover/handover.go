@@ -167,7 +167,7 @@ func (r *Runner) LeaderChanged() <-chan struct{} { return r.leaderChanged.Wait()
 // Deliver tells the engines' messages apart by their first byte.
 func (r *Runner) Deliver(from uint64, data []byte) {
 	switch {
-	case !replica.IsMessage(data):
+	case !replica.IsMessage(data): // guard: hear-signed-votes
 		r.votes.Deliver(from, data)
 	case !r.isHandedOver():
 		r.raft.Deliver(from, data)
