@@ -166,6 +166,12 @@ var scripts = map[string]string{
 	"only-timeouts-double":       "TestQuickFailuresBuyALiarNoTime",
 	"batches-between-closings":   "TestAKeeperThatAsksToRejoinWithoutEndStopsNoBatch",
 	"beat-is-for-this-run":       "TestBeatsForAnEarlierRunSetNoClock",
+	"block-stamp-ahead":          "TestALeaderThatStampsAheadIsDeposedAndStaysOut",
+	"block-stamp-falls":          "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",
+	"block-stamp-is-old":         "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",
+	"leaders-ration":             "TestALeaderFillsNoDiskAndIsDeposed",
+	"proposers-ration":           "TestAFollowerFillsNoDisk",
+	"remind-all":                 "TestAProposalThatReachesNobodyIsSentAgain",
 	"block-shape":                "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",
 	"closing-buys-no-time":       "TestALeaderThatClosesWithoutEndGainsNoTime",
 	"closing-names-roster":       "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",
@@ -179,7 +185,6 @@ var scripts = map[string]string{
 	"empty-until-whole":          "TestAHalfFilledDiskStillCountsAsEmptyAfterARestart",
 	"extent-is-for-this-run":     "TestAnswersForAnEarlierRunEndNoRead",
 	"halt-on-other-commit":       "TestALeaderThatCommitsTwoHistoriesAmongThreeOrFiveHaltsTheOthers",
-	"leaders-ration":             "TestOneKeeperFillsNoDisk/as_a_leader",
 	"list-is-steady":             "TestAKeeperThatClaimsRunAfterRunStopsNoColdStart",
 	"lock-is-guarded":            "TestDamageToAConfirmedEntrysLockIsNoTornWrite",
 	"lone-disk-may-be-old":       "TestADiskFromBeforeGrowthDoesNotRunAlone",
@@ -190,8 +195,7 @@ var scripts = map[string]string{
 	"offer-names-links":          "TestAnOfferThatNamesAnotherBlockIsNotStored",
 	"pass-on-lock":               "TestALeaderTriesAnotherBaseIfItCannotFetchOne",
 	"path-meets-chain":           "TestAKeeperHaltsOnACommitThatLeavesItsChain",
-	"pause-is-bounded":           "TestALeaderThatFeignsSlownessIsSoonRelieved",
-	"proposers-ration":           "TestOneKeeperFillsNoDisk/as_a_follower",
+	"pause-is-bounded":           "TestALeaderThatKeepsTheLogFullIsSoonRelieved",
 	"read-hears-one-more":        "TestALeaderMakesNoLookUpStale",
 	"rejoin-waits-its-turn":      "TestAKeeperThatAsksToRejoinWithoutEndStopsNoBatch",
 	"remind-leader":              "TestTwoBadLinksDeposeNoLeader",
@@ -205,10 +209,13 @@ var scripts = map[string]string{
 	"wanted-is-recent":           "TestALeaderCannotBringBackAnEarlierRoster",
 }
 
+// firstSeeds caught the bugs that take the longest search. The test logs each one's seed.
+var firstSeeds = map[string]int{}
+
 // unitTested are the bugs that the tests of the package named catch. Most are hidden here by a second check in the engine.
 var unitTested = map[string]string{
 	"store-in-view": "voting", "lock-in-view": "voting", "lock-rises": "voting",
-	"one-base-a-view": "voting", "seal-is-a-members": "engine",
+	"one-base-a-view": "voting", "seal-is-a-members": "engine", "leaders-ration": "engine", "proposers-ration": "engine",
 }
 
 // harmless are the guards whose removal changes nothing, and why.
@@ -217,5 +224,10 @@ var harmless = map[string]string{
 	"sure-in-next-generation": "a rejoin is committed only in a closing block, so the generation is always a later one",
 }
 
-// hooks mark no rule. The faulty build of package planted begins its lies there.
-var hooks = []string{"node-output", "hand-out", "node-step", "runner-run", "runner-deliver", "runner-now"}
+// elsewhere are the guards of other rigs.
+var elsewhere = []string{
+	// The faulty build of package planted begins its lies at these.
+	"node-output", "hand-out", "node-step", "runner-run", "runner-deliver", "runner-now",
+	// Package sim plays the handover from Raft, and plants bugs in these.
+	"inherit-time", "inherit-disk", "inherit-rejoin", "origin-is-seconded", "origin-has-two-seals",
+}

@@ -103,6 +103,16 @@ func TestALeaderThatFeignsSlownessIsSoonRelieved(t *testing.T) {
 	}
 }
 
+func TestALeaderThatKeepsTheLogFullIsSoonRelieved(t *testing.T) {
+	testmode.Full(t)
+	c := lying(t, 4)
+	c.censorWord("post")
+	c.repeat(100, func() { c.offer(1, large(fmt.Sprint("filler ", c.nowMs))) })
+	c.run(2 * second)
+	tookMs := c.insist(20*second, small, 2, 3)
+	c.want(tookMs <= 12*second, "it has held two followers' proposals for %d ms", tookMs)
+}
+
 func TestALeaderThatFeignsSlownessAndPassesSomeProposalsIsDeposed(t *testing.T) {
 	for mostMs, itemOf := range map[int64]func(string) string{3 * second: small, 12 * second: large} {
 		c := lying(t, 5)
@@ -139,7 +149,7 @@ func TestALeaderThatCommitsEverythingLateIsDeposed(t *testing.T) {
 func TestALeaderThatClosesWithoutEndGainsNoTime(t *testing.T) {
 	c := lying(t, 6)
 	c.censorWord("post")
-	c.repeat(second, func() {
+	c.repeat(second/2, func() {
 		if s := c.at(2).State(); s.Generation.LeaderOf(s.View) == 1 {
 			c.liar.offer(c.generation(), s.View, s.Tip, everyone, c.liar.stampAt(s.Tip), closing(s.Generation.Roster, 1))
 		}
@@ -147,7 +157,7 @@ func TestALeaderThatClosesWithoutEndGainsNoTime(t *testing.T) {
 	c.lie(drips)
 	c.repeat(tickMs, c.liar.scheme)
 	tookMs := c.insist(minute, small, 2, 3)
-	c.want(tookMs <= 14*second, "it has held proposals for %d ms", tookMs)
+	c.want(tookMs <= 4*second, "it has held proposals for %d ms", tookMs)
 }
 
 func TestAKeeperThatAsksToRejoinWithoutEndStopsNoBatch(t *testing.T) {

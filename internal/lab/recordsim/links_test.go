@@ -208,6 +208,15 @@ func TestFollowersThatGetNoCopyFetchTheEntry(t *testing.T) {
 	}
 }
 
+func TestAProposalThatReachesNobodyIsSentAgain(t *testing.T) {
+	c := running(t, 5)
+	c.lose(is[*engine.Submit])
+	c.propose(2, "x")
+	c.lose(nil)
+	c.run(second)
+	c.want(c.has(2, "x"), "it is not committed")
+}
+
 func TestAProposalOnABusyLaneIsSentAndLoggedOnce(t *testing.T) {
 	for _, proposer := range []uint64{1, 2} {
 		c := running(t, 3)

@@ -4,6 +4,7 @@ package recordsim
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +17,7 @@ import (
 )
 
 // TestPlantedBugsAreCaught builds the tests once with every bug, turns one on at a time, and expects a failure.
-// Most show within a few dozen schedules, so it searches from seed 0 and records no seed that a change could spoil.
+// Most show within a few dozen schedules, so it searches on from a seed. One that a change has spoilt only costs time.
 //
 //	go test ./internal/lab/recordsim -tags mutants -run Planted -v
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -37,12 +38,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, b := range bugs {
 		t.Run(b.guard, func(t *testing.T) {
 			t.Parallel()
-			program, args := "recordsim", []string{"-test.run", "^" + scripts[b.guard] + "$"}
-			if scripts[b.guard] == "" {
-				args = []string{"-test.run", "^TestSchedules$/^4-keepers-liar-old$", "-schedules", "3000", "-violations", "1"}
-			}
-			if name := unitTested[b.guard]; name != "" {
-				program, args = name, nil
+			program := cmp.Or(unitTested[b.guard], "recordsim")
+			var args []string
+			if script := scripts[b.guard]; script != "" {
+				args = []string{"-test.run", "^" + script + "$"}
+			} else if program == "recordsim" {
+				args = []string{"-test.run", "^TestSchedules$/^4-keepers-liar-old$", "-schedules", "3000", "-violations", "1", "-first", fmt.Sprint(firstSeeds[b.guard])}
 			}
 			run := exec.CommandContext(t.Context(), filepath.Join(dir, program+".test"), append(args, "-test.failfast")...)
 			run.Env = append(run.Environ(), inject.BugVariable+"="+b.guard, "ASSAY_TESTS=full", "GOMAXPROCS=1")
@@ -67,7 +68,7 @@ func TestEveryRuleHasAPlantedBug(t *testing.T) {
 			}
 			for _, match := range guard.FindAllSubmatch(text, -1) {
 				name := string(match[1])
-				if harmless[name] == "" && !slices.Contains(hooks, name) && !slices.ContainsFunc(bugs, func(b bug) bool { return b.guard == name }) {
+				if harmless[name] == "" && !slices.Contains(elsewhere, name) && !slices.ContainsFunc(bugs, func(b bug) bool { return b.guard == name }) {
 					t.Errorf("no bug breaks the guard %s in %s", name, path)
 				}
 			}
