@@ -4,8 +4,8 @@
     bench/crowd/crowd.py ./assay
     bench/crowd/crowd.py ./assay --hosts 6000 --keeper-cores 0-1 --relay-cores 2 --host-cores 3-7
 
-The first needs 32 cores and 30 GB, and the second is a quarter of it. Each host has its own connections. It needs
-only commands that every release from version 5 on has, so two builds can be compared. Take medians of three runs.
+The first needs 32 cores and 30 GB, and the second is a quarter of it. Each host has its own connections. To compare
+with version 6, build that with `patch -p1 < version-6.patch`, or give both builds --plain-swarms. Take medians of three runs.
 
 The last line has the figures. The exit code is that of `assay check`, or 2 if the hosts' cores were the limit.
 """
@@ -148,7 +148,7 @@ class Run:
         await_first_lines(self.start_all(RELAY, "--memory 6GiB", self.args.relay_threads))
 
     def start_hosts(self) -> list[subprocess.Popen[bytes]]:
-        swarms = self.start_all(SWARM)
+        swarms = self.start_all(SWARM, "" if self.args.plain_swarms else "--work-from-arrival")
         await_first_lines(swarms)
         self.await_quiet()
         return swarms
@@ -280,6 +280,7 @@ def arguments() -> argparse.Namespace:
     add("--idle", type=int, help="play no epoch, and measure waiting hosts for so many seconds")
     add("--port", type=int, default=7400, help=f"the first; each server takes {PORTS_A_SERVER}")
     add("--keep", type=Path, help="a new folder for the logs, the history and the report")
+    add("--plain-swarms", action="store_true", help="count it as lost work that hosts which share a core begin one after another")
     add("--profile", action="store_true", help="leave each role's CPU profiles in the folder of --keep; they cost a little CPU")
     add("--patience", type=int, default=235, help="seconds after which the run is given up")
     args = parser.parse_args()

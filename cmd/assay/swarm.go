@@ -32,6 +32,8 @@ scenario, so use this on test networks only.`,
 	level.DefValue = "warn"
 	flags.StringVar(&config.StallDir, "stall-dir", "", "stall the hosts as the files in a `folder` say, for tests")
 	cobra.CheckErr(errors.Join(level.Value.Set(level.DefValue), flags.MarkHidden("stall-dir")))
+	flags.BoolVar(&config.WorkFromArrival, "work-from-arrival", false, "count steady work from when the challenge reached a host's socket, for benchmarks")
+	cobra.CheckErr(flags.MarkHidden("work-from-arrival"))
 	flags.IntVar(&config.Process, "process", 0, "which of the scenario's host processes this is, from 0")
 	flags.StringVar(&config.Data, "data", "", "the `folder` in which a host that has the process to itself keeps its work")
 	profiler := flags.String("pprof", "", "serve Go's profiler at a loopback `HOST:PORT`")

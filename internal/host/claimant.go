@@ -58,6 +58,9 @@ func (t *term) claim(working context.Context) {
 		work: work{pool: config.Pool, puzzle: p, job: job, phase: millis(params.GetWorkMs())}, outputs: t.newOutputs(),
 		least: t.prices().leastClaim(*config.MaxLoss), savedAt: time.Now(), allowed: allowance{until: time.Now()},
 	}
+	if t.plan.HeardAt != nil {
+		c.allowed.until = t.plan.HeardAt()
+	}
 	c.yieldsAt = time.Now().Add(t.longestPause())
 	// A runner may need what the job holds, such as a GPU's memory, even to start.
 	if v := t.view(); v != nil && c.goal(v) > 0 {

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -101,6 +102,8 @@ type Plan struct {
 	Target uint64
 	// Rate, if set, holds the work phase to so many units a second, as if the host had a machine of that speed to itself.
 	Rate float64
+	// HeardAt, if set, returns when that machine would have begun. Otherwise it begins when the host does.
+	HeardAt func() time.Time
 	// Work, if set, replaces the puzzle for the host's own claim. Any prefix
 	// of the units may be claimed, and a unit may be computed more than once.
 	Work func(puzzle.Puzzle) puzzle.Puzzle

@@ -62,6 +62,8 @@ type Config struct {
 	Dial dial.Func
 	// StallDir, if set, is the folder whose files stall the hosts' disks and their following of the record.
 	StallDir string
+	// WorkFromArrival has steady hosts count their work from when the challenge reached their sockets. See hearing.
+	WorkFromArrival bool
 	// Ready, if set, is called once every host has been set up, and those with a runner or steady work on a module have had their trials.
 	Ready func()
 	Log   *slog.Logger
@@ -133,8 +135,9 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 	steadyOnModule := s.Scenario.SteadyWork && s.Scenario.ModuleIn(1) != nil
 	var connections *client.Client
 	for _, member := range members {
+		ears := new(hearing)
 		if connections == nil || s.Scenario.OwnConnections {
-			if connections, err = s.connect(ctx, member.Delay(), s.record.connected); err != nil {
+			if connections, err = s.connect(ctx, member.Delay(), s.listenWith(ears)); err != nil {
 				return err
 			}
 		}
@@ -151,6 +154,9 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 				plan.Counters = s.record.counters(epoch)
 				return plan
 			},
+		}
+		if s.WorkFromArrival {
+			config = ears.attendTo(config)
 		}
 		if config.Runner, err = runnerOf(member, len(members)); err != nil {
 			return err
@@ -171,6 +177,14 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 		}
 	}
 	return nil
+}
+
+// listenWith returns what takes each of a host's connections.
+func (s *swarm) listenWith(ears *hearing) func(net.Conn) net.Conn {
+	if !s.WorkFromArrival {
+		return s.record.connected
+	}
+	return func(conn net.Conn) net.Conn { return s.record.connected(ears.add(conn)) }
 }
 
 // runnerOf returns a host's runner, if it has one. The swarm's hosts share a copy for each core, or for each host if they are fewer.
