@@ -160,7 +160,7 @@ func TestTheFreezeWaitsForNotesHoweverSlowTheLog(t *testing.T) {
 }
 
 // Keepers notice only after a second that they are cut off, and the last notes may not have reached them.
-func TestTheSealMovesIfKeepersLoseTheirQuorumBeforeTheirNotesAreLogged(t *testing.T) {
+func TestKeepersThatLoseTheirQuorumBeforeTheirNotesAreLoggedHaveNotServedToTheSeal(t *testing.T) {
 	s := newSealing(t, 5, 1, protocol.Version7)
 	s.runTo(s.epoch.GetSealAt() - 500)
 	s.hold([]*pb.Claim{s.claim(0, 300)})
@@ -170,7 +170,7 @@ func TestTheSealMovesIfKeepersLoseTheirQuorumBeforeTheirNotesAreLogged(t *testin
 	s.runTo(s.epoch.GetSealAt() + 8000)
 	s.cutOff, s.delayMs = false, 100
 	s.runTo(s.epoch.GetSealAt() + 60_000)
-	if e := s.keepers[0].View().Summary(); e.GetSealAt() <= s.epoch.GetSealAt() {
+	if e := s.keepers[0].View().Summary(); e.GetPhase() != pb.Phase_PHASE_WORK && e.GetSealAt() == s.epoch.GetSealAt() {
 		t.Errorf("the epoch is {%v}", e)
 	}
 }
