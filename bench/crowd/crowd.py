@@ -20,10 +20,12 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -61,6 +63,7 @@ HOSTS_A_SWARM = 5000
 BURST_S = 5  # how long the bursts after the challenge and before the seal are taken to last
 MOST_BUSY = 0.85  # beyond this share of their cores, the hosts would be measuring themselves
 QUIET = 0.5
+SLICE_S = 0.02  # how long a slowed process runs at a go
 
 
 def cores(text: str) -> list[int]:
@@ -166,7 +169,8 @@ class Run:
         epoch = self.await_epoch(lambda e: e.get("seal"))
         work_at, seal_at, sealed_at = (int(epoch[name]) / 1000 for name in ("workAt", "sealAt", "sealedAt"))
         self.ends |= {"held": work_at - 0.1, "challenge": work_at + BURST_S, "early posts": seal_at - self.args.work / 6, "last posts": seal_at}
-        self.await_epoch(lambda e: int(e["number"]) > 1)
+        with slowed(self.sampler.pids[self.args.slow], self.args.by):
+            self.await_epoch(lambda e: int(e["number"]) > 1)
         self.ends["until settled"] = time.time()
         observer.wait()
         self.ends["archive and read-back"] = time.time()
@@ -249,6 +253,28 @@ class Run:
             process.wait()
 
 
+@contextmanager
+def slowed(pids: list[int], factor: float) -> Iterator[None]:
+    """Let some processes run only one part in factor of the time."""
+    over = threading.Event()
+
+    def stutter() -> None:
+        while factor > 1 and not over.wait(SLICE_S):
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            time.sleep((factor - 1) * SLICE_S)
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+
+    thread = threading.Thread(target=stutter, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
 def show_warnings() -> None:
     """Print the commonest warnings of all programs. An accusation is one."""
     logs = "".join(log.read_text() for log in Path().glob("*.log"))
@@ -280,6 +306,8 @@ def arguments() -> argparse.Namespace:
     add("--idle", type=int, help="play no epoch, and measure waiting hosts for so many seconds")
     add("--port", type=int, default=7400, help=f"the first; each server takes {PORTS_A_SERVER}")
     add("--keep", type=Path, help="a new folder for the logs, the history and the report")
+    add("--slow", choices=(KEEPER, RELAY), default=KEEPER, help="the servers that --by slows from the seal on, to overload them")
+    add("--by", type=float, default=1, help="a factor")
     add("--plain-swarms", action="store_true", help="count it as lost work that hosts which share a core begin one after another")
     add("--profile", action="store_true", help="leave each role's CPU profiles in the folder of --keep; they cost a little CPU")
     add("--patience", type=int, default=235, help="seconds after which the run is given up")
