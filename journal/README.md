@@ -15,6 +15,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [What became of the Raft replica's fault tests](replica-tests-on-signed-votes.md) | Which are ported to the new engine, and which have no meaning there. |
 | [Closing notes](closing-notes.md) | A host's last raises go to every keeper, and count if two held them at the deadline. |
 | [Bulletins](bulletins.md) | Every keeper signs what each entry did, so answers and news prove themselves. |
+| [Pushed news](pushed-news.md) | A host hears the epoch from streams, asks two keepers for its standing, and checks nothing afterwards. |
+| [One way to confirm](one-confirm.md) | One function asks keepers in turn, then all, until enough agree. |
 | [One scheduler owns a call](one-scheduler.md) | One pure state machine in place of five layers of retries, and why a crowd's post waits ten times as long as designed. |
 | [The operator states each server's site](stated-sites.md) | Sites travel with the list of relays, under a second signature. |
 | [Second committees are called at once](calls-at-once.md) | Claims whose votes have stopped are gathered into few calls. |
@@ -38,7 +40,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Load is no silence](load-is-no-silence.md) | Votes that flow stop the clock of silence: 9 samples a claim in place of 113. |
 | [No keeper's word alone](keepers-check-each-other.md) | Signed batches, witnesses of openings and stripes, and what each check costs. |
 | [A payout waits for four keepers](payouts-on-four-keepers.md) | Orders on funds are repeated at every keeper, and a backup's feeders look for themselves. |
-| [Second opinions](second-opinions.md) | Hosts have another keeper check each answer in the background, for 5 to 10% of keepers' CPU. |
+| [Second opinions](second-opinions.md) | Outdated: hosts had another keeper check each answer in the background. |
 | [P11, judged and played](faulty-builds.md) | Thirteen runs with a faulty keeper, the test for each way to cheat, and the four that have no guard. |
 | [Needless second committees](matched-calls.md) | A keeper calls only as many as another has wanted. Why shirking one stays free. |
 | [Posts that the leader leaves out](censored-posts.md) | A follower passes such a post to the others, which propose it too and hold their heartbeats for it. |

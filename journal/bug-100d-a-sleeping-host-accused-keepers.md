@@ -1,5 +1,7 @@
 # A host that had slept accused sound keepers
 
+**Outdated.** The checks that this mended [are deleted](pushed-news.md).
+
 **Found by** a model tester, at 42241152.
 
 **How it showed.** After a suspension of 2 s or more, hosts logged that two keepers contradict a third, and shunned it.

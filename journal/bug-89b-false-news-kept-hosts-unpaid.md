@@ -1,5 +1,7 @@
 # One keeper's false news kept its hosts unpaid
 
+**Outdated.** The checks that this mended [are deleted](pushed-news.md).
+
 **Found by** a model tester, whose mock altered one field of its answers to `Watch`. A test that walks the schema then found the last four rows.
 
 | false field | how it showed | fix |

@@ -60,4 +60,4 @@ The goal of 0.1% is far off, and one earlier run without either notes or acknowl
 
 While a change of keepers waited for its newcomer, clients followed the ordered roster and the record ran on the old one, so no bulletin came with one more keeper down. [Certified rosters](certified-rosters.md) have mended that.
 
-`assay host` still polls for its news. It needs its own standing with each, which no bulletin has, and its polls are also how it finds a dead server before a post does.
+Hosts have since come to [live on the streams](pushed-news.md).

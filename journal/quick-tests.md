@@ -43,7 +43,7 @@ So a first run misses the goal of 5 minutes, and half of it is compiling. The sl
 - **That test also passed if a promise broke.** It now excuses only the lost pay.
 - **The soak ran hosts at nice 10,** and then failed a schedule for their lost claims. They now have the keepers' priority, with which [100 of 100 had passed](overload.md). This was not played again.
 - **Most of the ledger's tests ran only under the newest rules.** CI now runs its quick tests under rules 5 and 6 too. Of about 400, 19 need rules 7 and 33 more need rules 6.
-- **Left:** `TestKeepersThatHangLeaveNoLookUpToOneKeepersWord` still plays one order of keepers. Its slow orders come from the four ways to confirm an answer, which one function is to replace.
+- `TestKeepersThatHangLeaveNoLookUpToOneKeepersWord` plays all 30 orders of keepers again, since [one function](one-confirm.md) confirms every answer.
 
 ## The upgrade tests' clock crawled after a pause
 

@@ -1,5 +1,7 @@
 # Hosts put each answer to a second keeper
 
+**Outdated.** A host now [acts only on two keepers' word](pushed-news.md), and all of this is deleted.
+
 ## The problem
 
 A host believed the keeper that it called. That keeper could acknowledge a post and drop it, refuse one falsely, give false settings or a false time,

@@ -1,5 +1,7 @@
 # A fault at the edge of the work phase
 
+**In part outdated.** The challenge is now [pushed](pushed-news.md), and the last raises are [notes](closing-notes.md).
+
 > **Later:** [One scheduler](one-scheduler.md) replaced the standbys.
 
 > **Later:** [Spare copies and a third path](spare-copies.md) cover the loss of a site.
