@@ -8,7 +8,7 @@ An urgent post passed five layers: the host's retry, standbys, failover, a race 
 
 ## The design
 
-A call has *tries*, at most one at each server. The client gives it events (greeted, answered, refused, overloaded, lost, denied) and the facts of each connection. Eight rules, in a fixed order, each return a step or note when they may next have one: end a try, ping, send a copy that was held back, go back after a broken connection, leave the home, give up, begin a try, dial again. Calls share only a `Memory`: the pace of answers, the budget, and since when the home has refused.
+A call has *tries*, at most one at each server. The client gives it events (greeted, answered, refused, overloaded, lost, denied) and the facts of each connection. Eight rules, in a fixed order, each return a step or note when they may next have one: end a try, ping, go back after a broken connection, leave the home, give up, send a copy that was held back, begin a try, dial again. Calls share only a `Memory`: the pace of answers, the budget, and since when the home has refused.
 
 Exports, parts of a module and calls to one named keeper had loops of their own. They are now the same call with a flag. A refusal moves only the home, and the call follows that, so calls that run at once agree on a server without knowing of each other.
 
@@ -53,6 +53,7 @@ Gone are the races of status calls, the timing of one against another, and both 
 | --- | --- |
 | Every copy takes a token if there is one. | A lossy server drained the bucket with answers that were just too late. A copy from a silent server takes none. |
 | A slow greeting lengthens the rest of the call. | Two starved keepers held a claim for 6 s, against a limit of 5. It now counts only while its copy is held back. |
+| A stay ends with a move. | After an election a client dialled a second server though its own served again, and so sometimes held three connections. It asks once more first. |
 | A stream goes by bytes alone. | An export stayed 12 s at a relay that said it was not ready. Its ping is a call for the status, and that answer counts. |
 
 ## Two known issues

@@ -91,8 +91,8 @@ type visit struct {
 	// failure is how the last try ended, at failedAt, or Look. The server has failed so since failingSince.
 	failure                Kind
 	failedAt, failingSince time.Time
-	// restUntil is when it may be asked again.
-	restUntil time.Time
+	// restUntil is when it may be asked again, and askedUntil the end of the pause that it has asked for.
+	restUntil, askedUntil time.Time
 	// broke is set once an open connection has broken, and mayReturn until the try that follows that at once.
 	broke, mayReturn bool
 	// paid is set if the client has spent a token on moving here.
@@ -180,7 +180,7 @@ func (c *Call[S]) Next(now time.Time, event Event[S]) Step[S] {
 
 // decide returns the first step that is due.
 func (c *Call[S]) decide() (Step[S], bool) {
-	for _, rule := range [...]func() (Step[S], bool){c.endTry, c.ping, c.sendHeld, c.reconnect, c.leaveHome, c.giveUp, c.enter, c.redial} {
+	for _, rule := range [...]func() (Step[S], bool){c.endTry, c.ping, c.reconnect, c.leaveHome, c.giveUp, c.sendHeld, c.enter, c.redial} {
 		if step, found := rule(); found {
 			return step, true
 		}
@@ -319,7 +319,7 @@ func (c *Call[S]) noteFailure(t *try[S], failure Kind, asked time.Duration) {
 	if c.Left > 0 {
 		pause = min(pause, max(c.timeLeft()/leftParts, c.turn()))
 	}
-	v.restUntil = c.now.Add(pause)
+	v.restUntil, v.askedUntil = c.now.Add(pause), c.now.Add(asked)
 
 	switch failure { //nolint:exhaustive // the other failures leave nothing more to note
 	case Lost:

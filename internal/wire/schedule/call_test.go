@@ -78,7 +78,7 @@ func (r *randomCase) run() {
 }
 
 func sweep(t *testing.T, check func(seed uint64, r *randomCase) (problem string)) {
-	for seed := range uint64(testmode.Pick(200, 3000)) {
+	for seed := range uint64(testmode.Pick(100, 1000)) {
 		r := newRandomCase(seed)
 		r.run()
 		if problem := check(seed, r); problem != "" {

@@ -1,7 +1,7 @@
 package schedule
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -42,46 +42,49 @@ func (q *queue) next() {
 	}
 }
 
-// Hosts offer a multiple of the capacity for 15 s. A sample stands for them all.
-func TestOverloadDoesNotFeedItself(t *testing.T) {
+// playOverload has hosts offer a multiple of the capacity for 15 s. A sample stands for them all.
+// It returns how often a post is sent, and the share of the capacity that is used until the last has its answer.
+func playOverload(t *testing.T, hosts int, times time.Duration, atRelays bool) (sent, used float64) {
 	const sample, spell, relays = 400, 15 * time.Second, 6
+	w := newWorld()
+	log := &queue{world: w, each: times * spell / sample, longest: 20 * time.Second}
+	var servers []*server
+	for range relays {
+		s := &server{trip: 20 * time.Millisecond, serve: log.serve}
+		if atRelays {
+			s.serve = (&queue{world: w, each: relays * log.each}).serve
+		}
+		servers = append(servers, s)
+	}
+	var all []*caller
+	for i := range sample {
+		w.after(spell*time.Duration(i)/sample, func() {
+			terms := Terms{Hosts: hosts, Left: 5 * time.Minute, Patience: 10 * time.Second, Queue: Limit, Streamed: true, Bytes: 5000}
+			c := newCaller(w, terms, new(Memory), slices.Concat(servers[i%relays:], servers[:i%relays])...)
+			all = append(all, c)
+			c.tell(Event[int]{})
+		})
+	}
+	w.play(time.Hour)
+	sends, last := 0, dawn
+	for _, c := range all {
+		if c.end != Finish {
+			t.Fatal("a post had no answer:", c.log)
+		}
+		sends, last = sends+c.steps(Send), latest(last, c.endedAt)
+	}
+	return float64(sends) / sample, float64(times*spell) / float64(last.Sub(dawn))
+}
+
+func TestOverloadDoesNotFeedItself(t *testing.T) {
 	for _, hosts := range []int{24_000, 100_000} {
 		for _, times := range []time.Duration{2, 4} {
-			for _, limit := range []string{"keepers", "relays"} {
-				t.Run(fmt.Sprintf("%d hosts, %s at %d times", hosts, limit, times), func(t *testing.T) {
-					w := newWorld()
-					log := &queue{world: w, each: times * spell / sample, longest: 20 * time.Second}
-					var servers []*server
-					for range relays {
-						s := &server{trip: 20 * time.Millisecond, serve: log.serve}
-						if limit == "relays" {
-							s.serve = (&queue{world: w, each: relays * log.each}).serve
-						}
-						servers = append(servers, s)
-					}
-					var all []*caller
-					for i := range sample {
-						w.after(spell*time.Duration(i)/sample, func() {
-							terms := Terms{Hosts: hosts, Left: 5 * time.Minute, Patience: 10 * time.Second, Queue: Limit, Streamed: true, Bytes: 5000}
-							c := newCaller(w, terms, new(Memory), append(servers[i%relays:], servers[:i%relays]...)...)
-							all = append(all, c)
-							c.tell(Event[int]{})
-						})
-					}
-					w.play(time.Hour)
-					sends, last := 0, dawn
-					for _, c := range all {
-						if c.end != Finish {
-							t.Fatal("a post had no answer:", c.log)
-						}
-						sends, last = sends+c.steps(Send), latest(last, c.endedAt)
-					}
-					sent, used := float64(sends)/sample, float64(times*spell)/float64(last.Sub(dawn))
-					t.Logf("a post is sent %.2f times, and %.2f of the capacity is used", sent, used)
-					if sent >= 1.5 || used < 0.9 {
-						t.Fail()
-					}
-				})
+			for limit, atRelays := range map[string]bool{"keepers": false, "relays": true} {
+				sent, used := playOverload(t, hosts, times, atRelays)
+				t.Logf("with %d hosts, and %s at %d times, a post is sent %.2f times, and %.2f of the capacity is used", hosts, limit, times, sent, used)
+				if sent >= 1.5 || used < 0.9 {
+					t.Fail()
+				}
 			}
 		}
 	}

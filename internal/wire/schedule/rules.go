@@ -61,7 +61,7 @@ func (c *Call[S]) sendHeld() (Step[S], bool) {
 	for _, t := range c.tries {
 		due = due && (t.stage != sent || c.reached(c.lateAt(t)))
 	}
-	rival := slices.IndexFunc(c.tries, func(t *try[S]) bool { return t.stage >= dialling })
+	rival := slices.IndexFunc(c.tries, (*try[S]).hasRequest)
 	switch {
 	case c.Single && rival >= 0 && !due: // it has shown life again
 		c.noteFailure(held, silent, 0)
@@ -112,6 +112,9 @@ func (c *Call[S]) leaveHome() (Step[S], bool) {
 	isWarm := next.Connected && c.visits[next.ID] == nil
 	switch {
 	case v.failure == Refused && !isWarm && !c.reached(c.stayUntil(v)):
+		return Step[S]{}, false
+	case v.failure == Refused && !isWarm && v.failedAt.Before(c.stayUntil(v)) && !c.now.Before(v.askedUntil):
+		v.restUntil = c.now // asking once more costs less than a handshake
 		return Step[S]{}, false
 	case v.failure != Overloaded:
 	case isWarm && v.failedAt.Equal(c.now) && v.restUntil.Sub(v.failedAt) < LongestPause && c.memory.Budget.Take(c.now):
@@ -202,7 +205,7 @@ func (c *Call[S]) giveUp() (Step[S], bool) {
 		return fail, true
 	case goesOn, c.count(Overloaded) > 0 && !c.reached(c.beganAt.Add(c.Left)): // a new call would begin with no pause
 		return fail, false
-	case len(c.tries) == 0:
+	case len(c.tries) == 0, c.Single && !c.hasUntried() && !slices.ContainsFunc(c.tries, (*try[S]).hasRequest):
 		return fail, c.failedAt.After(c.giveUpAt)
 	case !c.Endless && c.reached(c.giveUpAt.Add(c.longest())): // tries that overlap must not keep it for ever
 		return fail, true
@@ -265,7 +268,7 @@ func (c *Call[S]) begin(s Server[S]) Step[S] {
 		c.visits[s.ID] = v
 	}
 	v.beganAt, v.mayReturn = c.now, false
-	t := &try[S]{Server: s, beganAt: c.now, dueAt: c.now, wasConnected: s.Connected}
+	t := &try[S]{Server: s, stage: greeting, beganAt: c.now, dueAt: c.now, wasConnected: s.Connected}
 	c.tries = append(c.tries, t)
 	if len(c.tries) == 1 {
 		return c.send(t)

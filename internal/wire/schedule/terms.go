@@ -23,13 +23,15 @@ const (
 	// RedialEvery spaces the new connections that run beside silent ones.
 	RedialEvery = 3 * time.Second
 
-	// The pause before a server is asked again is a third of the trouble so far, within these bounds.
-	FirstPause, LongestPause = 50 * time.Millisecond, 3 * time.Second
+	// FirstPause is how long a server that has failed is left alone. A third of the trouble so far is added, up to LongestPause.
+	FirstPause   = 50 * time.Millisecond
+	LongestPause = 3 * time.Second
 	// A move costs a handshake, so a client that has moved puts up with refusals for a stay. The least outlasts
 	// most elections. It hardly grows, or hosts would be slow to find the majority that serves after an outage.
 	leastStay, longestStay = 1200 * time.Millisecond, 2 * time.Second
-	// All keepers feed one log, so if one has no room the others are as a rule as busy. Each such stay is twice the last.
-	OverloadStay, longestOverloadStay = 4 * time.Second, time.Minute
+	// OverloadStay is the first stay at a server with no room. All keepers feed one log, so the others are as a rule as busy, and each stay is twice the last.
+	OverloadStay        = 4 * time.Second
+	longestOverloadStay = time.Minute
 
 	// A post has a part in leftParts of its time for the turns of all servers, another for a dead connection, and another for each stay.
 	leftParts = 4

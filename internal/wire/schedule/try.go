@@ -37,6 +37,8 @@ type try[S comparable] struct {
 // alive returns for how long past dueAt the server has shown life.
 func (t *try[S]) alive() time.Duration { return latest(t.dueAt, t.HeardAt).Sub(t.dueAt) }
 
+func (t *try[S]) hasRequest() bool { return t.stage >= dialling }
+
 func (t *try[S]) lastSign() time.Time { return latest(t.dueAt, t.HeardAt) }
 
 func (t *try[S]) owesPing() bool { return t.pingedAt.After(t.HeardAt) && t.pingedAt.After(t.dueAt) }
