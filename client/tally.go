@@ -40,6 +40,10 @@ type tally[T any] struct {
 	turns      int
 	named      map[uint64]bool
 	hasCarrier bool
+	// The timer first ends the turns, which sets isLate, and then each wait for all, which sets isOver for a moment. slack is added to both.
+	timer          <-chan time.Time
+	slack          time.Duration
+	isLate, isOver bool
 	// failure is that of the call which any keeper could have answered.
 	failure error
 	// aligning has the pairs whose alignment is under way, and aligned those that gave the same answer.
@@ -63,66 +67,83 @@ func (t *tally[T]) decide(ctx context.Context, news opinion[T]) opinion[T] {
 		t.askOneBut(ctx, []uint64{c.route.current().keeper()})
 		t.begin(ctx, func() opinion[T] { return t.hear(ctx, c) })
 	}
-	// The timer first ends the turns, and then the wait for all.
-	var timer <-chan time.Time
-	slack, isLate, isOver := time.Duration(c.signed.hosts())*crowdWait, c.fileOnly, false
-	for {
+	t.slack, t.isLate = time.Duration(c.signed.hosts())*crowdWait, c.fileOnly
+	for ctx.Err() == nil {
 		changed, listed := c.cluster.onChange.Wait(), c.witnesses()
 		t.note(news)
-		if timer == nil && news.way != nil && news.counts() {
-			slack += max(news.took-t.held, 0)
-			timer = time.After(secondWait + slack)
+		if verdict, reached := t.conclude(ctx, news, listed); reached {
+			return verdict
 		}
-		agreed, found, firm := t.outcome(listed)
-		if t.isProven(news) {
-			return news
-		}
-		if found && (firm || isOver || t.hasNoThird(listed)) {
-			return agreed
-		}
-		t.align(ctx, news)
-		idle := t.asking == 0 && len(t.aligning) == 0
-		// If the keepers that were asked in turn have all failed, no other is up.
-		if isOver || idle && (t.named != nil || !news.counts()) {
-			if only, taken := t.loneWord(ctx); taken {
-				return only
-			}
-		}
-		switch {
-		case ctx.Err() != nil:
-			return opinion[T]{err: ctx.Err()}
-		case t.named == nil && idle && len(t.heard) == 0 && t.failure != nil:
-			return opinion[T]{err: t.failure}
-		case t.named == nil && idle && !isLate && t.keepers == nil && news.counts() && t.turns < min(mostInTurn, len(listed)):
-			t.askOneBut(ctx, slices.Collect(maps.Keys(t.heard)))
-		case t.named == nil && (idle || isLate):
-			t.named, timer = map[uint64]bool{}, time.After(loneWait+slack+t.held)
-			go c.seekRosterInForce(ctx)
-		case idle && found:
-			return agreed
-		case idle:
-			return opinion[T]{err: c.explainWitnesses(t.tooFew(len(listed)))}
-		case isOver || t.isShort(listed):
-			t.askThroughCarrier(ctx, listed)
-		}
-		t.askAll(ctx, listed)
-		news, isOver = opinion[T]{}, false
-		if t.asking == 0 && len(t.aligning) == 0 {
-			continue
-		}
-		select {
-		case news = <-t.opinions:
-			if news.last {
-				t.asking--
-			}
-		case outcome := <-t.alignments:
-			t.noteAlignment(outcome)
-		case <-changed:
-		case <-timer:
-			isLate, isOver, timer = true, t.named != nil, time.After(loneWait)
-		case <-ctx.Done():
+		t.askMore(ctx, news, listed)
+		news = t.await(ctx, changed)
+	}
+	return opinion[T]{err: ctx.Err()}
+}
+
+func (t *tally[T]) isIdle() bool { return t.asking == 0 && len(t.aligning) == 0 }
+
+// conclude returns the call's result, if an opinion that has just come or a wait that is over has settled that.
+func (t *tally[T]) conclude(ctx context.Context, news opinion[T], listed []*pb.Keeper) (_ opinion[T], reached bool) {
+	if t.isProven(news) {
+		return news, true
+	}
+	agreed, found, firm := t.outcome(listed)
+	if found && (firm || t.isOver || t.hasNoThird(listed)) {
+		return agreed, true
+	}
+	t.align(ctx, news)
+	// If the keepers that were asked in turn have all failed, no other is up.
+	if t.isOver || t.isIdle() && (t.named != nil || !news.counts()) {
+		if only, taken := t.loneWord(ctx); taken {
+			return only, true
 		}
 	}
+	switch {
+	case !t.isIdle() || ctx.Err() != nil:
+		return agreed, false
+	case t.named == nil:
+		return opinion[T]{err: t.failure}, len(t.heard) == 0 && t.failure != nil
+	case found:
+		return agreed, true
+	}
+	return opinion[T]{err: t.client.explainWitnesses(t.tooFew(len(listed)))}, true
+}
+
+// askMore turns to the next keeper, to all, or to a carrier, as each becomes due.
+func (t *tally[T]) askMore(ctx context.Context, news opinion[T], listed []*pb.Keeper) {
+	switch {
+	case t.named != nil:
+		if t.isOver || t.isShort(listed) {
+			t.askThroughCarrier(ctx, listed)
+		}
+	case t.isIdle() && !t.isLate && t.keepers == nil && news.counts() && t.turns < min(mostInTurn, len(listed)):
+		t.askOneBut(ctx, slices.Collect(maps.Keys(t.heard)))
+	case t.isIdle() || t.isLate:
+		t.named, t.timer = map[uint64]bool{}, time.After(loneWait+t.slack+t.held)
+		go t.client.seekRosterInForce(ctx)
+	}
+	t.askAll(ctx, listed)
+}
+
+// await returns the next opinion, or none if something else has happened.
+func (t *tally[T]) await(ctx context.Context, changed <-chan struct{}) (news opinion[T]) {
+	t.isOver = false
+	if t.isIdle() {
+		return news
+	}
+	select {
+	case news = <-t.opinions:
+		if news.last {
+			t.asking--
+		}
+	case outcome := <-t.alignments:
+		t.noteAlignment(outcome)
+	case <-t.timer:
+		t.isLate, t.isOver, t.timer = true, t.named != nil, time.After(loneWait)
+	case <-changed:
+	case <-ctx.Done():
+	}
+	return news
 }
 
 // hear asks once.
@@ -219,10 +240,14 @@ func boundedPause(err error, patience time.Duration) error {
 	return &pb.Refusal{RetryAfterMs: min(refusalOf(err).GetRetryAfterMs(), patience.Milliseconds())}
 }
 
-// note leaves out failures that say nothing of one keeper, such as a carrier's.
+// note files an opinion, and starts the timer at the first. It leaves out failures that say nothing of one keeper, such as a carrier's.
 func (t *tally[T]) note(o opinion[T]) {
 	if o.way != nil && !o.way.namesKeeper() {
 		t.turns++
+	}
+	if t.timer == nil && o.way != nil && o.counts() {
+		t.slack += max(o.took-t.held, 0)
+		t.timer = time.After(secondWait + t.slack)
 	}
 	if o.way == t.client && !o.counts() {
 		t.failure = o.err

@@ -76,7 +76,7 @@ func (w *Witness) test(post string, takenBy []uint64, lacks func(*pb.WatchRespon
 	if seen, err := keeper.Watch(w.life, request); err == nil && lacks(seen) {
 		e := NewBreach(w.record.Now(), "P5", fmt.Sprintf("epoch %d: the %s of %.8x was acknowledged by keepers %v, and then keeper %d lacked it",
 			seen.GetEpoch().GetNumber(), post, w.host, takenBy, other))
-		e.GetBreach().OnWordOf = append(takenBy, other)
+		e.GetBreach().OnWordOf = slices.Concat(takenBy, []uint64{other})
 		w.record.Write(e)
 	}
 }
