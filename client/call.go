@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -55,7 +56,14 @@ func heldFor(waitMs int64) time.Duration {
 func (c *Client) stream(ctx context.Context, request proto.Message, try func(context.Context, *endpoint) error) error {
 	terms := c.terms(request)
 	terms.Single, terms.Endless = true, true
-	_, err := c.run(ctx, request, terms, func(a *attempt) error { return try(a.ctx, a.endpoint) })
+	var last error
+	_, err := c.run(ctx, request, terms, func(a *attempt) error {
+		last = try(a.ctx, a.endpoint)
+		return last
+	})
+	if errors.Is(last, errStop) {
+		return last // the reader must get nothing more, even if the call had ended while it was busy
+	}
 	return err
 }
 

@@ -297,3 +297,22 @@ func countExport(t *testing.T, c *Client) (items int, _ error) {
 	}
 	return items, nil
 }
+
+func TestAReaderThatCancelsAnExportAndStopsGetsNothingMore(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 1)
+		c, _ := newClient(t, network, mocks, Options{})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		items := 0
+		c.Export(ctx, 1)(func(*pb.ExportResponse, error) bool {
+			items++
+			cancel()
+			time.Sleep(time.Minute)
+			return false
+		})
+		if items != 1 {
+			t.Errorf("it got %d items", items)
+		}
+	})
+}

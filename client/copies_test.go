@@ -257,7 +257,11 @@ func TestACopyThatFindsNoRoomDuringAnElectionIsSoonRepeated(t *testing.T) {
 						return refuse(&pb.Refusal{Reason: pb.Reason_REASON_OVERLOADED, RetryAfterMs: 100})
 					}
 				}
+				dials := total(mocks, dialsOf)
 				must[any](t)(nil, claimWithin(t, c, 3*schedule.LeastDelay))
+				if dials = total(mocks, dialsOf) - dials; dials != 1 {
+					t.Errorf("it made %d dials", dials)
+				}
 			})
 		})
 	}

@@ -194,3 +194,20 @@ func TestACopyOfAnOpeningIsSealedToAKeeperOfAnotherSite(t *testing.T) {
 		}
 	})
 }
+
+func TestAHostsSecondQuestionGoesByItsSecondPathAlone(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := hostOfRelays(t, 12_000)
+		c.cluster.confirmation.forHost.Store(true)
+		probes, claims := relays[0].probes.Load(), relays[0].claims.Load()
+		others, done := c.without([]uint64{relays[0].id, relays[2].id})
+		defer done()
+		for range 2 {
+			must[any](t)(nil, claim(t, others))
+			time.Sleep(time.Second)
+		}
+		if relays[0].probes.Load() != probes || relays[0].claims.Load() != claims {
+			t.Error("the home was called")
+		}
+	})
+}

@@ -98,7 +98,7 @@ func (r *route) followRoster() {
 			sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, e.id), r.spread...))
 			rank[e] = binary.BigEndian.Uint64(sum[:])
 		}
-		r.members = members
+		r.members, r.returnAt = members, time.Now().Add(retry.Jitter(returnAfter))
 		r.order = slices.SortedFunc(slices.Values(r.withoutShunned(members.endpoints)), func(a, b *endpoint) int { return cmp.Compare(rank[a], rank[b]) })
 		r.setPaths(r.order[max(slices.Index(r.order, r.home), 0)])
 	}

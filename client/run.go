@@ -185,8 +185,9 @@ func (r *run) advance(e event) {
 		case schedule.Redial:
 			go r.open[server].lane().redial()
 		case schedule.Drop:
-			r.last = cmp.Or(r.last, &attempt{endpoint: server, err: server.unavailable(errLate)})
-			r.client.cluster.noteOutcome(server, r.last.err)
+			late := &attempt{endpoint: server, err: server.unavailable(errLate)}
+			r.last = cmp.Or(r.last, late)
+			c.cluster.noteOutcome(server, late.err)
 			server.avoid()
 			r.drop(server, errLate)
 		case schedule.Move:
@@ -321,6 +322,9 @@ func (r *run) take(a *attempt, kind schedule.Kind) {
 	defer a.end() // after any move or repeat, which keeps its connection open
 	refusal, _ := errors.AsType[*pb.Refusal](a.err)
 	r.advance(event{Kind: kind, Server: e, Pause: heldFor(refusal.GetRetryAfterMs())})
+	if !r.over && r.open[e] == nil && r.call.Holds(e) {
+		r.attemptAt(e).running = false
+	}
 }
 
 // report tells the observer of an attempt. A stream tells it of each message.

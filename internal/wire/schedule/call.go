@@ -367,3 +367,6 @@ func (c *Call[S]) HomeLateAt(now time.Time) time.Time {
 	}
 	return time.Time{}
 }
+
+// Holds reports whether the call has a try at a server, as it still may after a refusal.
+func (c *Call[S]) Holds(server S) bool { return c.tryAt(server) != nil }
