@@ -16,6 +16,8 @@ type Bequest struct {
 	Sure bool
 	// Voters are those that the disk knows of.
 	Voters []uint64
+	// Forkers have signed two histories.
+	Forkers []uint64
 	// Busy is set while the Machine works on committed entries, or on storing the last of all.
 	Busy bool
 	Time recordtime.Knowledge

@@ -43,6 +43,9 @@ func (n *Node) inherit() {
 	if s.bequest.Sure { // guard: inherit-rejoin
 		n.closings.hasRejoined = true // in generation 0
 	}
+	for _, id := range s.bequest.Forkers {
+		n.link(id).signedTwoHistories = true
+	}
 	if s.origin == nil && s.bequest.Origin != nil {
 		s.origin, s.awake = snapshotAt(*s.bequest.Origin, 1), true
 		n.sealSnapshot(s.origin)

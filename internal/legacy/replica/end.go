@@ -44,7 +44,7 @@ func (n *Node) untilEnd(index uint64) uint64 {
 func (n *Node) Bequest() consensus.Bequest {
 	b := consensus.Bequest{
 		Whole: n.self.standing > wiped, Disk: n.disk, Sure: n.ending.sure, Voters: n.voters(), Time: n.time.Knowledge(),
-		Busy: n.applied < n.hard.GetCommit(),
+		Busy: n.applied < n.hard.GetCommit(), Forkers: n.convicted(),
 	}
 	if n.hasEnded() {
 		b.Busy = n.ending.last.State == nil
