@@ -116,6 +116,8 @@ func (n *Node) waiting(s consensus.Status) string {
 		return fmt.Sprintf("this keeper is not one of the members %v", s.Members)
 	case n.hearsQuorum() && len(s.Members) > 1:
 		return "the keepers are electing a leader"
+	case len(n.leftOnRaft()) > 0:
+		return fmt.Sprintf("keepers %v have yet to change from Raft to signed votes", n.leftOnRaft())
 	case n.ticks <= liveTicks:
 		return "this keeper has just started, and is looking for the others"
 	}

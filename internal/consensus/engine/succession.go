@@ -111,3 +111,11 @@ func (n *Node) waitingToSucceed() string {
 	}
 	return ""
 }
+
+// leftOnRaft returns the voters that are heard from, and have a disk that this engine has yet to take over.
+func (n *Node) leftOnRaft() []uint64 {
+	return slices.DeleteFunc(slices.Clone(n.roster()), func(id uint64) bool {
+		l := n.link(id)
+		return !n.isLive(l) || l.standing == Empty || l.beat.For == 0 || l.beat.Base > 0
+	})
+}

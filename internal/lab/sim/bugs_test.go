@@ -33,7 +33,7 @@ var bugs = map[string][]bt.Mutation{
 	"take an opening with no witness":        {bt.Rewrite("witnessed-opening", "return $a", "return nil")},
 	"count a note on one keeper's word":      {bt.Always("second-holder")},
 	"freeze ahead of the notes":              {bt.Rewrite("await-notes", "$again || !$waits", "$0 || true")},
-	"hold a note that is late":               {bt.Rewrite("note-in-time", "$now > $sealAt", "false")},
+	"hold a note that is late":               {bt.Rewrite("note-in-time", "$now > $sealAt", "false && $0")},
 	"take a forged post":                     {bt.Drop("verify-logged")},
 	"count a late vote":                      {bt.Never("late-vote")},
 	"count a slot's vote twice":              {bt.Never("second-vote")},

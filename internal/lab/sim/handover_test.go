@@ -35,3 +35,16 @@ func TestFaultsAtEachStepOfTheHandover(t *testing.T) {
 		}
 	}
 }
+
+// Most of the usual schedules leave Raft at their first settlement, before it has a snapshot.
+func TestStormsOnANetworkThatStaysOnRaft(t *testing.T) {
+	parallel.Runs(int(*schedules/9), 1, func(from, to int) {
+		for seed := *firstSeed + uint64(from); seed < *firstSeed+uint64(to) && (*stopAfter > 1 || !t.Failed()); seed++ {
+			w := newWorld(seed, nil)
+			w.rollout.staysOnRaft = true
+			if result, err := w.play(phase, (*world).planStorm); err != nil {
+				t.Errorf("seed %d: %v\n%s", seed, err, keep(result))
+			}
+		}
+	})
+}

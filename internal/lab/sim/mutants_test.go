@@ -58,12 +58,13 @@ func TestAPlantedReleaseIsRolledOut(t *testing.T) {
 	}
 }
 
-const ofHandover = "TestFaultsAtEachStepOfTheHandover"
+const ofHandover, ofRaft = "TestFaultsAtEachStepOfTheHandover", "TestStormsOnANetworkThatStaysOnRaft"
 
 // playedBy names the test for each bug that plain schedules cannot meet.
 var playedBy = map[string]string{
 	"give out a draw ahead of time": "TestMarkets",
 	"give grace without end":        "TestAnEpochSettlesThroughLongStalls", "settle when only votes are in": "TestAnEpochWaitsForKeepersThatRuleLate",
 	"apply Raft's entries past its end": ofHandover, "count a rejoin past Raft's end": ofHandover, "leave Raft with no second seal": ofHandover,
+	"never resend a snapshot": ofRaft, "replay entries kept before a snapshot": ofRaft, "count untrusted keepers in reads": ofRaft,
 	"be sure on leaving Raft": ofHandover, "take Raft's disk for an empty one": ofHandover, "forget the time on leaving Raft": ofHandover,
 }

@@ -27,9 +27,15 @@ type rollout struct {
 	pending, ordered bool
 	// never is set for a network that must begin under the newest rules, and always for one that must not.
 	never, always bool
+	// staysOnRaft is set for one that begins under rules 6, and activates none.
+	staysOnRaft bool
 }
 
 func (w *world) planRollout() {
+	if w.rollout.staysOnRaft {
+		w.genesis.Version = protocol.Version6
+		return
+	}
 	if w.rollout.never || !w.rollout.always && !w.chance(rolloutSchedules) {
 		return
 	}
