@@ -165,6 +165,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	if now.Ready() && now.OutOfService {
 		p.awayUntil = now.Record
 	}
+	p.awayUntil = min(p.awayUntil, now.Record) // it may have been away for want of record time, and gone by a fast clock
 	reported := heard
 	for _, b := range p.underWay {
 		reported = max(reported, b.until)

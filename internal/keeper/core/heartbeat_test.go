@@ -226,6 +226,26 @@ func TestAKeeperThatLagsStillReports(t *testing.T) {
 	}
 }
 
+// It would take the seal for due, and log its notes before the hosts have sent their last.
+func TestAKeeperThatWasAwayByAFastClockReportsNoFutureOnceThatIsRight(t *testing.T) {
+	r := newRig(time.Minute)
+	r.each = func() { r.now.OutOfService, r.now.Record = true, r.now.Record+90_000 }
+	r.delay = time.Hour
+	r.step()
+	r.log, r.delay = r.log[:r.now.Applied], 0
+	r.each, r.now.OutOfService = nil, false
+	r.work(5 * time.Second)
+	from := len(r.log)
+	r.work(30 * time.Second)
+	for _, e := range r.log[from:] {
+		for _, c := range ledger.DecodeEntry(e.Index, e.Stamp, e.Data).GetBatch().GetCommands() {
+			if c.GetHeartbeat().GetUntil() > e.Stamp {
+				t.Fatalf("at %d ms it reports %v", e.Stamp, c)
+			}
+		}
+	}
+}
+
 func TestAJudgementOfHealthAloneMovesNoDeadline(t *testing.T) {
 	r := newRig(time.Minute)
 	r.work(time.Second)
