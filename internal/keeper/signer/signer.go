@@ -19,8 +19,9 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// proofWait is how long the answer to a post waits for another keeper's signature. It then goes without, and its host asks a second keeper.
-const proofWait = 500 * time.Millisecond
+// The answer to a post waits for another keeper's signature until none has come nearer to it for
+// proofPatience, and at most longestProofWait. It then goes without, and its host asks a second keeper.
+const proofPatience, longestProofWait = 500 * time.Millisecond, 10 * time.Second
 
 // Config is what a Signer needs.
 type Config struct {
@@ -196,7 +197,7 @@ func (s *Signer) Prove(ctx context.Context, posts []*pb.Command, results []ledge
 	if view.Rules() < protocol.Version7 {
 		return acknowledgements
 	}
-	ctx, cancel := context.WithTimeout(ctx, proofWait)
+	ctx, cancel := context.WithTimeout(ctx, longestProofWait)
 	defer cancel()
 	confirmed := map[*entry]*pb.Bulletin{}
 	for i, post := range posts {
@@ -209,7 +210,7 @@ func (s *Signer) Prove(ctx context.Context, posts []*pb.Command, results []ledge
 			continue
 		}
 		if _, asked := confirmed[at.entry]; !asked {
-			confirmed[at.entry] = s.Board.Await(ctx, at.bulletin)
+			confirmed[at.entry] = s.Board.Await(ctx, at.bulletin, proofPatience)
 		}
 		if bulletin := confirmed[at.entry]; bulletin != nil {
 			acknowledgements[i] = &pb.Acknowledgement{Bulletin: bulletin, Position: uint32(at.position), Path: at.tree.Path(at.position)}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/assay/internal/support/shallow"
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -177,20 +178,38 @@ func (b *Board) confirm(wanted *pb.Bulletin) *pb.Bulletin {
 	return confirmed
 }
 
-// Await returns a bulletin once enough keepers have signed it, or nil if ctx ends first.
-func (b *Board) Await(ctx context.Context, wanted *pb.Bulletin) *pb.Bulletin {
+// Await returns a bulletin once enough keepers have signed it. It returns nil if ctx ends, or no keeper
+// comes nearer to its entry for some time. A keeper that is only behind would be no quicker if it were asked.
+func (b *Board) Await(ctx context.Context, wanted *pb.Bulletin, patience time.Duration) *pb.Bulletin {
+	stalled := time.NewTimer(patience)
+	defer stalled.Stop()
+	var furthest uint64
 	for {
 		added := b.onAdd.Wait()
 		b.mu.Lock()
-		confirmed := b.confirm(wanted)
+		confirmed, progress := b.confirm(wanted), b.progressTowards(wanted.GetIndex())
 		b.mu.Unlock()
 		if confirmed != nil {
 			return confirmed
 		}
+		if progress > furthest {
+			furthest = progress
+			stalled.Reset(patience)
+		}
 		select {
 		case <-added:
+		case <-stalled.C:
+			return nil
 		case <-ctx.Done():
 			return nil
 		}
 	}
+}
+
+// progressTowards returns a number that grows whenever a keeper that is short of an entry signs a later one. The caller holds the lock.
+func (b *Board) progressTowards(index uint64) (sum uint64) {
+	for _, own := range b.signed {
+		sum += min(own[len(own)-1].GetIndex(), index)
+	}
+	return sum
 }

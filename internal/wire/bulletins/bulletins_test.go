@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -163,7 +165,7 @@ func TestAFaultyKeeperNeitherSpoilsNorHoldsUpABoard(t *testing.T) {
 		lie(board)
 		send(board, 2, 1, 10)
 		lie(board)
-		latest, awaited := board.Latest(), board.Await(t.Context(), truth)
+		latest, awaited := board.Latest(), board.Await(t.Context(), truth, time.Hour)
 		if latest.News.GetEpoch().GetRevision() != 10 || six.Bulletin(latest.Bulletin) != nil || six.Bulletin(awaited) != nil {
 			t.Errorf("with %s, it has {%v} and {%v}", name, latest.Bulletin, awaited)
 		}
@@ -175,8 +177,33 @@ func TestTheWaitForASecondSignatureEnds(t *testing.T) {
 	send(board, 1, 1, 10)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if got := board.Await(ctx, bulletinOf(10, newsOf(10))); got != nil {
+	if got := board.Await(ctx, bulletinOf(10, newsOf(10)), time.Hour); got != nil {
 		t.Errorf("got {%v}", got)
+	}
+}
+
+func TestTheWaitForASecondSignatureLastsWhileAKeeperCatchesUp(t *testing.T) {
+	const patience = time.Second
+	for name, c := range map[string]struct {
+		keeper, from, to uint64
+		comes            bool
+	}{"another catches up": {2, 1, 10, true}, "another gets stuck": {2, 1, 5, false}, "only the first goes on": {1, 11, 30, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			board, start := newBoard(), time.Now()
+			send(board, 1, 1, 10)
+			var sending sync.WaitGroup
+			defer sending.Wait()
+			sending.Go(func() {
+				for index := c.from; index <= c.to; index++ {
+					time.Sleep(patience / 2)
+					send(board, c.keeper, index, index)
+				}
+			})
+			got := board.Await(t.Context(), bulletinOf(10, newsOf(10)), patience)
+			if (got != nil) != c.comes || time.Since(start) > 5*patience {
+				t.Errorf("if %s, it has {%v} after %v", name, got, time.Since(start))
+			}
+		})
 	}
 }
 
