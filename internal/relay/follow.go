@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
@@ -175,8 +174,7 @@ func awaitSilence(ctx context.Context, fed <-chan struct{}) error {
 			return ctx.Err()
 		case <-fed:
 		case <-time.After(holdLimit):
-			runtime.Gosched() // Go runs timers ahead of the network
-			if len(fed) == 0 && !ranLate(dueAt) {
+			if !ranLate(dueAt) && len(fed) == 0 {
 				return errSilent
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -259,7 +260,7 @@ func (u *uplink) probe(ctx context.Context) (silent bool) {
 	}
 	late := connect.CodeOf(err) == connect.CodeDeadlineExceeded
 	switch {
-	case late && (u.heard.Load() > before || ranLate(dueAt)):
+	case late && (ranLate(dueAt) || u.heard.Load() > before):
 		return false
 	case client.Serves(status) || connect.CodeOf(err) == connect.CodeResourceExhausted:
 		u.note(ready)
@@ -272,7 +273,10 @@ func (u *uplink) probe(ctx context.Context) (silent bool) {
 }
 
 // ranLate reports whether the relay has itself missed a time. It is then short of CPU, and a keeper's answer may lie unread.
-func ranLate(dueAt time.Time) bool { return time.Since(dueAt) > schedule.LeastDelay }
+func ranLate(dueAt time.Time) bool {
+	runtime.Gosched() // Go runs what a timer wakes first, and only a turn through its queue shows how long that is
+	return time.Since(dueAt) > schedule.LeastDelay
+}
 
 func (u *uplink) note(c condition) { u.known.Store(int32(c)) }
 
