@@ -100,7 +100,7 @@ func (r *round) sweep() {
 	}
 	sortByClaim(duties)
 	if len(duties) <= maxBriefs {
-		r.fetch(duties, r.longestSweepGap().Milliseconds())
+		r.fetch(duties, min(max(time.Since(r.began).Milliseconds(), shortestWaitMs), r.longestSweepGap().Milliseconds()))
 		return
 	}
 	// None of several requests waits at the keeper, or it could hold up another whose claims are ready.

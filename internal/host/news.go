@@ -46,9 +46,9 @@ func (h *Host) follow(ctx context.Context) error {
 	if v.disputed {
 		request.WaitMs = shortestWaitMs
 	}
-	// The seed is next, and the host's seat and sealed score then come with it.
+	// The seed is next, and the host's seat and sealed score then come with it. A server that drops this request shows only after its wait.
 	if v.epoch.GetPhase() == pb.Phase_PHASE_SEALED {
-		request.Host = h.signer.Public()
+		request.Host, request.WaitMs = h.signer.Public(), shortestWaitMs
 	}
 	return h.watch(ctx, request)
 }
