@@ -60,7 +60,7 @@ We ran every suite, and the finders' cases, on the new default. Each case that f
 | --- | --- | --- |
 | `k5_proofs_lost_when_disks_are_replaced_in_turn` | An empty disk asked to rejoin only if it heard a quorum without itself. | Fixed. `TestAnEmptyDiskRejoinsThoughItHearsOnlyAsManyAsMakeAMajorityWithIt` |
 | `ready_keepers_that_cannot_store_openings_keep_their_hosts` | Five keepers that all reach only one of them never had a leader. | Fixed: a keeper may rely on another that hears a quorum. |
-| `known_slow_commits_end_no_epoch` | With syncs of 3 s on three disks of five, a commit takes about 12 s, and Raft's 6. | Open. |
+| `known_slow_commits_end_no_epoch` | With syncs of 3 s on three disks of five, an epoch had no seed after 120 s. Raft took 80. | It takes 97 s since the engine syncs less often. |
 | `watch_says_one_history_without_comparing` | Its two keepers hold different histories, and one now halts on meeting the other. So the watch sees one head. | The case no longer reaches its trigger. A copy in which they cannot reach each other passes, with its control. |
 | `catch trusts-old-disk` | It planted its bug in Raft. | It is planted in the engine, and must break P5, where it had to break P7. |
 

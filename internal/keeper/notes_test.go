@@ -17,7 +17,7 @@ func TestClosingNotesOutlastAPowerCutOfAllKeepers(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Keepers: 3, Hosts: 1})
 	h, keepers := c.Hosts[0], []uint64{1, 2, 3}
-	c.RunPast(c.Epoch().GetSealAt() - 8000)
+	c.RunUpTo(c.Epoch().GetSealAt() - 1000)
 	post := h.Claim(c.Epoch())
 	get(c.Client.PostClaim(t.Context(), post))
 	note := proto.CloneOf(post.GetClaim())

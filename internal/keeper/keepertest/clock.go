@@ -82,3 +82,10 @@ func (c *Cluster) RunPast(stamp int64) {
 		return leader.GetAppliedAt() > stamp+stepMs
 	})
 }
+
+// RunUpTo moves the clock, with no outage, to within one step before a stamp. RunPast can overshoot by a heartbeat.
+func (c *Cluster) RunUpTo(stamp int64) {
+	c.t.Helper()
+	c.runUntil(fmt.Sprint("the clock nears ", stamp), func(*pb.GetStatusResponse) bool { return c.wallMs.Load()+stepMs > stamp })
+	c.Until("the keepers have logged that time", c.catchUp)
+}
