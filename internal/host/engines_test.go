@@ -48,10 +48,10 @@ func TestAHostVotesOnAModuleWithItsRunnerInBatches(t *testing.T) {
 	})
 }
 
-func TestABugThatTheTrialMissesCostsAValidatorAFifthOfItsPayOnce(t *testing.T) {
+func TestABugThatTheTrialMissesMisleadsAValidatorOnceAndCostsItNothing(t *testing.T) {
 	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
-		const wrong = 64
+		const wrong = 32
 		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: []uint64{testScore, 0}, Module: unseenModule()}))
 		var buggy sync.Map
 		played := &playedRunner{wrongSample: func(job puzzle.Job, i uint64) bool {
@@ -62,7 +62,7 @@ func TestABugThatTheTrialMissesCostsAValidatorAFifthOfItsPayOnce(t *testing.T) {
 		withDir := func(c *Config) { c.Dir = dir }
 		h := r.start(0, honest, played.install, withDir)
 		bait := r.net.Hosts[1]
-		for _, fifths := range []uint64{4, 5} {
+		for _, isMisled := range []bool{true, false} {
 			r.until(claimed)
 			r.write(func() { bait.Claim(16*testScore, 16*testScore) })
 			e := r.until(sealed)
@@ -75,12 +75,12 @@ func TestABugThatTheTrialMissesCostsAValidatorAFifthOfItsPayOnce(t *testing.T) {
 				r.net.Log(opening)
 				// Validators get the brief while the sample is in dispute.
 				claim := bait.In(r.net.Open()).GetClaim().GetIndex()
-				r.net.Log(r.net.Ruling(claim, 1, vote.Spot().Union(vote.Only(wrong))))
-				r.net.Log(r.net.Ruling(claim, 2, vote.Spot()))
+				r.net.Log(r.net.Ruling(claim, 1, vote.UnbondedSpot().Union(vote.Only(wrong))))
+				r.net.Log(r.net.Ruling(claim, 2, vote.UnbondedSpot()))
 			})
 			p := r.net.Hosts[0].In(r.settle()).GetPayout()
-			if p.GetReward() != p.GetEarned()*fifths/5 || p.GetBurnt() > 0 || p.GetNextWeight() != testScore {
-				t.Errorf("it should be paid %d fifths, and keep its bond and weight: %v", fifths, p)
+			if p.GetWrongVotes() > 0 != isMisled || p.GetReward() != p.GetEarned() || p.GetBurnt() > 0 || p.GetNextWeight() != testScore {
+				t.Errorf("it should be paid in full, keep its bond and weight, and be misled only at first: %v", p)
 			}
 		}
 		h.stop()

@@ -20,7 +20,7 @@ var notCopied = map[protoreflect.Name]string{
 	"Checkpoint": "epoch index stamp hold_epoch totals fact_count facts_hash previous_hash due_at cutoffs usage " + // of the old record
 		"roster next_roster dealing next_dealing backups backups_closed listed_backups backup_words upgrade_epoch ready_keepers " + // of the old keepers
 		"payments_key grants recovery", // a backup may lack their revocation
-	"Account":     "staked unpaid weighted_epoch",
+	"Account":     "staked unpaid weighted_epoch misled_epoch",
 	"Absence":     "leased_until paused_until next_pause",
 	"Recovery":    "next next_at takeover_at keepers_at",
 	"RecoveryKey": "index appointer appointment",

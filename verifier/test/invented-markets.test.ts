@@ -57,7 +57,9 @@ const withInner = (field: DescField): DescField[] => [field, ...(field.message?.
 const ADDITIONS = pb.file_assay_v1_record.messages
   .flatMap(({ fields }) => fields.filter(({ number }) => number >= FIRST_ADDITION))
   .flatMap(withInner)
-  .filter(isKnownField);
+  .filter(isKnownField)
+  // Only a module sets these, and invented-modules.test.ts wants them.
+  .filter((field) => field !== pb.AccountSchema.field.misledEpoch && field !== pb.PayoutSchema.field.forgiven);
 
 test("the audit agrees on invented markets, which set every addition", () => {
   const missed = new Set([...ADDITIONS.map(nameOf), ...Object.keys(SITUATIONS)]);
