@@ -100,11 +100,14 @@ func (a *attempt) ping() {
 	}()
 }
 
-// greet returns after a round trip to the server: a handshake, or else a call for its status. Only a ready one may take over a stream.
+// greet returns after a round trip to the server: a handshake, a ping, or else a call for its status. Only a ready one may take over a stream.
 func (a *attempt) greet() error {
 	if !a.endpoint.connected() && !a.run.call.Endless {
 		_, err := a.endpoint.open(a.ctx)
 		return err
+	}
+	if framed := a.endpoint.frames(); framed != nil && !a.run.call.Endless {
+		return a.endpoint.awaitPing(a.ctx, framed)
 	}
 	if err := a.lane().probe(a.ctx); a.run.call.Endless || !errors.Is(err, errNotReady) {
 		return err

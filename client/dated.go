@@ -52,10 +52,11 @@ func undated[T any](answer T) (T, *pb.AsOf) {
 type pair struct{ earlier, later uint64 }
 
 // align has a keeper that has just read the latest entry, and each other that has done so, read the same one.
+// That makes only two agree, so it is of no use where more must.
 func (t *tally[T]) align(ctx context.Context, o opinion[T]) {
 	for keeper, opinions := range t.heard {
 		at := slices.IndexFunc(opinions, opinion[T].isDated)
-		if !o.isDated() || o.keeper == 0 || keeper == o.keeper || at < 0 {
+		if t.keepers != nil || !o.isDated() || o.keeper == 0 || keeper == o.keeper || at < 0 {
 			continue
 		}
 		earlier, later := opinions[at], o

@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	tcp "kestrelgrid.example/assay/internal/support/dial"
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/frames"
 	"kestrelgrid.example/assay/internal/wire/schedule"
 )
@@ -62,6 +63,8 @@ type link struct {
 type arrivals struct {
 	born                  time.Time
 	frames, http, segment atomic.Int64
+	// onFrames fires when bytes arrive in frames.
+	onFrames wake.Signal
 }
 
 func (a *arrivals) on(overHTTP bool) *atomic.Int64 {
@@ -173,6 +176,22 @@ func (l *link) frames() *frames.Client {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.framed
+}
+
+// awaitPing pings the link's connection of frames, and returns at the next byte.
+func (l *link) awaitPing(ctx context.Context, framed *frames.Client) error {
+	l.mu.Lock()
+	heard := l.heard.onFrames.Wait()
+	l.mu.Unlock()
+	framed.Ping()
+	select {
+	case <-heard:
+		return nil
+	case <-framed.Done():
+		return framed.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (l *link) replacedSince(at time.Time) bool {
@@ -329,6 +348,9 @@ func (c meteredConn) Read(p []byte) (int, error) {
 	now := int64(time.Since(c.heard.born))
 	if n > 0 {
 		c.heard.on(c.overHTTP.Load()).Store(now)
+	}
+	if n > 0 && !c.overHTTP.Load() {
+		c.heard.onFrames.Fire()
 	}
 	if n >= schedule.Segment {
 		c.heard.segment.Store(now)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -200,7 +201,7 @@ func TestAHostsSecondQuestionGoesByItsSecondPathAlone(t *testing.T) {
 		c, relays := hostOfRelays(t, 12_000)
 		c.cluster.confirmation.forHost.Store(true)
 		probes, claims := relays[0].probes.Load(), relays[0].claims.Load()
-		others, done := c.without([]uint64{relays[0].id, relays[2].id})
+		others, done := c.without(nil)
 		defer done()
 		for range 2 {
 			must[any](t)(nil, claim(t, others))
@@ -208,6 +209,45 @@ func TestAHostsSecondQuestionGoesByItsSecondPathAlone(t *testing.T) {
 		}
 		if relays[0].probes.Load() != probes || relays[0].claims.Load() != claims {
 			t.Error("the home was called")
+		}
+	})
+}
+
+// An opening must make the midpoint elsewhere, however many round trips its upload might take.
+func TestAFarHostsUploadSoonLeavesAServerThatDropsIt(t *testing.T) {
+	const left, trip = 10 * time.Second, 700 * time.Millisecond
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, keepers := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		c.route.memory.Pace = schedule.Pace{}
+		c.route.memory.Pace.Note(trip, false)
+		sealIn(c, left, 25)
+		keepers[0].onClaim = dropCall
+		ctx, cancel := context.WithTimeout(t.Context(), left/2+time.Millisecond)
+		defer cancel()
+		must[*pb.PostClaimResponse](t)(c.PostClaim(ctx, &pb.PostClaimRequest{Claim: &pb.Claim{Signature: make([]byte, 30*schedule.Segment)}}))
+	})
+}
+
+// Relays that are short of cores answer even a ping only after seconds, and a handshake costs them as much as 15 calls.
+func TestACrowdWhosePathsAreAllSlowDialsNoFurtherRelay(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := clientOfRelays(t, 4)
+		must[any](t)(nil, claim(t, c))
+		sealIn(c, 40*time.Second, 12_000)
+		connectPaths(t, c)
+		for _, m := range relays {
+			m.delay.Store(int64(8 * time.Second))
+		}
+		c.cluster.confirmation.forHost.Store(true)
+		others, done := c.without(nil)
+		defer done()
+		for _, caller := range []*Client{others, c} {
+			must[any](t)(nil, claim(t, caller))
+		}
+		if dials, posts := total(relays, dialsOf), total(relays, claimsOf)-1; dials != 2 || posts != 2 {
+			t.Errorf("two posts were sent %d times, after %d dials", posts, dials)
 		}
 	})
 }

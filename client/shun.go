@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -43,7 +44,10 @@ func (c *Client) without(keepers []uint64) (_ *Client, done func()) {
 	others.route = newRoute(c.cluster, c.route.spread, keepers)
 	others.route.home = first
 	first.use()
-	c.route.locked(func() { others.route.memory.Pace = c.route.memory.Pace })
+	others.route.streamed.Store(c.route.streamed.Load())
+	c.route.locked(func() {
+		others.route.memory = schedule.Memory{Pace: c.route.memory.Pace, Budget: c.route.memory.Budget}
+	})
 	return &others, func() {
 		last := others.route.current()
 		if !last.relay {

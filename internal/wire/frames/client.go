@@ -32,6 +32,7 @@ type Timeouts struct {
 type Client struct {
 	conn     *tls.Conn
 	timeouts Timeouts
+	ended    chan struct{}
 
 	mu       sync.Mutex
 	lastCall uint32
@@ -60,7 +61,7 @@ type reply struct {
 
 // NewClient takes over a connection that has agreed on Protocol.
 func NewClient(conn *tls.Conn, timeouts Timeouts) *Client {
-	c := &Client{conn: conn, timeouts: timeouts, calls: map[uint32]waiter{}, usedAt: time.Now()}
+	c := &Client{conn: conn, timeouts: timeouts, calls: map[uint32]waiter{}, usedAt: time.Now(), ended: make(chan struct{})}
 	go func() { c.end(c.receive()) }()
 	return c
 }
@@ -277,6 +278,9 @@ func (c *Client) Err() error {
 // Close ends the connection and its calls. It does not wait.
 func (c *Client) Close() { c.end(net.ErrClosed) }
 
+// Done returns a channel that is closed when the connection has ended.
+func (c *Client) Done() <-chan struct{} { return c.ended }
+
 func (c *Client) end(cause error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -284,6 +288,7 @@ func (c *Client) end(cause error) {
 		return
 	}
 	c.err = fmt.Errorf("the connection has ended: %w", cause)
+	close(c.ended)
 	for _, w := range c.calls {
 		w.done <- reply{err: c.err}
 	}

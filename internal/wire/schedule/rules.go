@@ -246,7 +246,7 @@ func (c *Call[S]) enter() (Step[S], bool) {
 		return Step[S]{}, false
 	}
 	next, found := c.nextServer()
-	if !found {
+	if !found || !next.Connected && !denied && !c.mayDial() {
 		return Step[S]{}, false
 	}
 	// The budget spares servers that are busy, and must not keep a call among those that are dead.
@@ -258,6 +258,12 @@ func (c *Call[S]) enter() (Step[S], bool) {
 	step := c.begin(next)
 	c.tries[len(c.tries)-1].paid = paid
 	return step, true
+}
+
+// mayDial reports whether a call with open tries may make a further connection.
+func (c *Call[S]) mayDial() bool {
+	isOnAPath := func(t *try[S]) bool { return t.Connected && !t.FaultAt.After(t.beganAt) }
+	return !slices.ContainsFunc(c.tries, isOnAPath) || c.reached(c.beganAt.Add(c.pathsAlone()))
 }
 
 // begin opens a try. A copy is greeted first, so that none goes to a server that hangs, or over a link that is full.
@@ -278,7 +284,7 @@ func (c *Call[S]) begin(s Server[S]) Step[S] {
 
 // redial races a new connection against a silent one, once the call has no other server to try.
 func (c *Call[S]) redial() (Step[S], bool) {
-	if c.Sole || c.hasUntried() && !c.reached(c.beganAt.Add(c.Wait+Limit/2)) {
+	if c.Sole || c.hasUntried() && !c.reached(c.beganAt.Add(c.Wait+Limit/2)) || !c.mayDial() {
 		return Step[S]{}, false
 	}
 	var due []*try[S]

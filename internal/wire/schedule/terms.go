@@ -82,7 +82,22 @@ func (t *Terms) crowdPause() time.Duration {
 }
 
 // crowdQueue returns how long the request may wait in line behind a crowd's.
-func (t *Terms) crowdQueue() time.Duration { return min(time.Duration(t.Hosts)*queueAHost, t.Queue) }
+func (t *Terms) crowdQueue() time.Duration {
+	return min(time.Duration(t.Hosts)*queueAHost, t.Queue)
+}
+
+// pathsAlone returns for how long a late call keeps to the connections that its client has. Their streams
+// would tell if all had failed, so as a rule they are busy with a crowd, whose handshakes would make that worse.
+func (t *Terms) pathsAlone() time.Duration {
+	if !t.Streamed {
+		return 0
+	}
+	alone := min(AllDials(t.Hosts), Limit/2)
+	if t.Left > 0 {
+		alone = min(alone, t.Left/leftParts)
+	}
+	return t.Wait + alone
+}
 
 // wave returns how many silent servers may have one cause.
 func (t *Terms) wave() int { return max(t.Servers/sites, 1) }

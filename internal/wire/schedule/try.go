@@ -125,20 +125,23 @@ func (c *Call[S]) silentAt(t *try[S]) time.Time {
 
 // overdueAt returns from when an answer is late although its server shows life.
 func (c *Call[S]) overdueAt(t *try[S]) time.Time {
-	segments, queue := c.Bytes/Segment, c.Queue
-	// A few bytes may belong to any call. They count only for one that may be in a crowd's queue, or on a full link.
-	if t.stage == sent && segments == 0 && !t.BulkAt.After(t.dueAt) {
-		queue = c.crowdQueue()
+	segments, queue := time.Duration(c.Bytes/Segment), c.Queue
+	// A few bytes may belong to any call. They count only for one that may be in a crowd's queue, or in an upload.
+	if t.stage == sent && !t.BulkAt.After(t.dueAt) {
+		queue = c.crowdQueue() + segments*LeastDelay
 	}
 	if c.Left > 0 {
 		queue = min(queue, max(c.Left/2, LongestQuiet))
 	}
-	stuck := c.stuckBefore(t)
 	if t.stage != sent {
 		return t.dueAt.Add(max(queue, c.quiet(t)))
 	}
+	stuck := c.stuckBefore(t)
 	allowed := max(grow(queue, 2, stuck, c.longest()), grow(c.delay+c.crowdQuiet(), copyGrowth, stuck, Limit))
-	return t.dueAt.Add(allowed + time.Duration(segments)*c.delay)
+	if c.delay > SlowFactor*c.ownDelay { // a greeting has shown that the link is full
+		allowed += segments * c.delay
+	}
+	return t.dueAt.Add(allowed)
 }
 
 // lostAt returns from when a try's server is silent, or has been found at fault since the try began.
