@@ -11,6 +11,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Signed votes](signed-votes.md) | Two rounds of votes in place of Raft: the options, the choices in building it, and the wrong guesses. |
 | [Six keepers](six-keepers.md) | Why six in three sites, what the sixth costs, and what the change of engine broke. |
 | [Simulating the record beside a liar](simulating-the-record.md) | Twins, old disks and partitions on the real engine, and what they found. |
+| [Mending the engine](mending-the-engine.md) | An old disk left alone, four syncs for two, a star of keepers, and liars on real processes. |
+| [Large batches wait for holders](large-batches-wait-for-holders.md) | Why thin links changed the leader, and the eight steps to none. |
 | [The handover from Raft](handover.md) | The end of Raft's log is the new engine's first snapshot: two seals and one write, and no new message. |
 | [What became of the Raft replica's fault tests](replica-tests-on-signed-votes.md) | Which are ported to the new engine, and which have no meaning there. |
 | [Closing notes](closing-notes.md) | A host's last raises go to every keeper, and count if two held them at the deadline. |

@@ -2,7 +2,7 @@
 
 The engine of signed votes must bear all that the Raft replica bore. The replica's 230 tests reach into Raft's messages and its node's fields, so none could run as it was.
 A model that had not written the engine rewrote them on the world of `internal/lab/recordsim`, from outside: a script may lose, delay or change messages, and read a keeper's status.
-We meant to keep loads, faults and limits, except where the last section says otherwise. But a second reader compared 52 ports, and [found further ones looser](testers-of-version-7.md#tests-that-changed). Those must be made as strict before the Raft tests go.
+We meant to keep loads, faults and limits, except where the last section says otherwise. But a second reader compared 52 ports, and [found further ones looser](testers-of-version-7.md#tests-that-changed). A third model [then made those as strict](#made-as-strict).
 
 The first run failed 23 of about 85, three of them by errors of the port. [The simulation's page](simulating-the-record.md) has the causes.
 
@@ -23,8 +23,8 @@ Each old name begins with `KnownIssue`. They stay open for networks on Raft.
 | `APairThatRestartsDuringAChangeNeedsAVouch` | `APairThatRestartsDuringAChangeNeedsNoVouch` | passes |
 | `MissedWrongClocksStopABareMajority` | `MissedWrongClocksStopNoBareMajority` | passes |
 | `ASlowSnapshotForEitherOfTwoKeepersCausesElections` | `ASlowSnapshotForANeededKeeperCausesNoElections` | passes |
-| `LargeEntriesOnThinLinksCauseElections` | the same name | **open.** One election in the minute. A batch that is ten seconds on the wire looks like a leader that drips bytes. |
-| `AFarFollowerOfThreeSlowsTheOthersReads` | the same name | **open.** 471 ms. Two of three may share only a liar with another majority, so the read waits for the third. |
+| `LargeEntriesOnThinLinksCauseElections` | `LargeEntriesOnThinLinksCauseNoElections` | passes on all nine seeds, since [the leader waits for holders](large-batches-wait-for-holders.md) |
+| `AFarFollowerOfThreeSlowsTheOthersReads` | `AFarFollowerOfThreeSlowsNoOthersReads` | passes, [with a limit](mending-the-engine.md#a-far-follower-of-three) |
 
 ## Ported under another name
 
@@ -64,12 +64,27 @@ Each old name begins with `KnownIssue`. They stay open for networks on Raft.
 | The two `OneFaultyFollowersPleas...`, `NoFollowerPleads...`, `AKeeperFollowsAgainOnceItsComplaintIsAlone`, `AStuckKeeperSaysSoBeforeItBlames...`, `OneFaultyLeadersOnlyVictim...`, `OneFaultyLeaderThatCensorsFollowersInTurn...` | There are no pleas, and a complaint binds nobody. Every keeper holds every batch, so no victim is alone. |
 | `ACopyThatIsLoggedTwice...`, `AKeeperThatComesBackIsSentWhole...`, `ANewLeaderDoesNotRepeatItsEntries...`, `ReadsAddNoAppends...`, `ASlowLeaderIsNotAskedForCopies...`, `OneFaultyFollowersCopiesForkNoLog`, `NoFlippedBitChangesTheRoundOfARead` | A leader sends no entries. Blocks name batches by their hashes, and keepers pull what they lack. |
 
-## Not ported, or weaker
+## Made as strict
 
-- `AnOldDiskServesNothingBesideAKeeperThatMissedItsOwnRemoval` **fails on signed votes** (`TestKnownIssueAnOldDiskServesBesideARemovedKeeper`). After two keepers have become one, the removed one can lead an old disk of the other into the generation in which that is alone, and it then serves. A lone keeper bears no old disk on either engine, but Raft caught this one case.
-- `NoFollowerComplainsOfALeaderThatIsOnlySlow` keeps three of its five cases. The two with only some narrow links fail, and are now part of the known issue of thin links.
-- `TheRecordGoesOnIfOnlyItsLeaderRemembersFastClocks` wants commits, and no longer the survival of an item that was never confirmed.
-- `ASmallProposalPassesABurst...` allows one block past the window. `LeadersThatAreAllSlow...` delays batches of 16 KiB, as smaller ones now share the beats' lane.
-- The scripts of slow links now tell a keeper that bytes are arriving, as the transport does. `AKeeperThatCannotKnowTheTime...` hides the others' clocks, and no longer all their messages.
-- A halt for two histories names the keepers that signed both certificates only where one has them. The ported test does not ask for the name.
-- `RunnerRefillsAWipedKeeper...` and `RunnerReplacesTheLeader...` are played on nodes, not on runners. `AnUnknownEntryFormatHaltsTheKeeper` and `AKeeperThatDropsALoggedEntry...` are not ported.
+| the port | now | what it found |
+| --- | --- | --- |
+| `AnOldDiskServesNothingBesideARemovedKeeper` | both of Raft's cases, also from three keepers, and after a second restart | [lost data](mending-the-engine.md#an-old-disk-that-is-left-alone) |
+| `NoFollowerComplainsOfALeaderThatIsOnlySlow` | all five cases | [thin links](large-batches-wait-for-holders.md) |
+| `ASmallProposalPassesABurst...` | the exact place | a block could reach 4 MiB past the window |
+| `AFollowerCausesNoElection...`, `AFollowerHoldsUpOneReadAtMost` | 200 rounds; the second read in 10 ms, also among three | among three, a liar held up every read for 0.5 s |
+| `ALeaderThatCommitsTwoHistories...` | every halt names who signed both | two keepers' words could come before the proof |
+| `ALeaderThatFeignsSlownessAndPassesSomeProposals...` | 3 s for small posts and 12 s for large, where Raft had 10 s and 3 minutes | dripped bytes excused 11.5 s |
+| `FlippedBitsHaltNobodyAndForkNothing` | 60 seeds, flips before and after signing, all 13 kinds of message | |
+| in `engine`: `AFollowerFillsNoDisk`, `ALeaderFillsNoDisk...`, `ALeaderThatIsNeededForgesNoBacklog`, `ABacklogUsesUpNoRation` | Raft's floods and limits, counted on the disk. They replace `AKeepersJunkStopsAtItsRation`. | |
+| `ALeaderThatStampsAheadIsDeposedAndStaysOut` | 300 rounds among three, five and six | |
+| `ALeaderThatDropsProposalsBySender...`; `...CommitsEverythingLate...` | also among three, in Raft's 6 s; also once a minute | |
+| `ASuccessorThatMissed...`; `ALeavingLeaderPassesOver...`; `ALeaderWhoseDiskHangs...`; `RunnerRefusesWithoutAQuorum`; `TheRecordGoesOnIfOnlyItsLeader...` | five keepers of which two miss it; an entry pending; the reason; a stopped runner; the item survives | |
+| `AnEntryThatIsDamagedWhileItsKeeperRuns...`, `AnEntryOfAnUnknownFormat...`, `AKeeperThatDropsALoggedEntry...`, `RunnerRefillsAWipedKeeper...`, `RunnerReplacesTheLeader...` | ported, the last two on runners | |
+
+## Still different
+
+- `ReadsLoseNoTimeWithAMinority` allows one inquiry for each other keeper, where Raft asked only a majority. A read that asks all loses no time when some are gone.
+- `FollowersThatGetNoCopyFetchTheEntry` loses the proposer's copies, as Raft's test did. Its first port also lost those that the leader passed on, which are now the way to a majority.
+- `ASuccessorThatMissed...` cuts its keepers off one way. A newcomer that nobody hears is not promoted.
+- `LeadersThatAreAllSlow...` delays batches of 16 KiB, as smaller ones share the beats' lane. The scripts of slow links tell a keeper that bytes are arriving, as the transport does.
+- `AKeeperThatCannotKnowTheTime...` hides the others' clocks, and no longer all their messages. `BootstrapRefusesBadMembers` has no reserved ID to refuse.

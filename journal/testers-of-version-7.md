@@ -68,7 +68,7 @@ A model that wrote none of them read these changes, up to 8c931624. It ran nothi
 | The mended tests of payouts, addresses and receipts; `OneFaultyBuildBreaksNoPromiseAndNoPayout` | As strict, or stricter. | The same faults and judge, on the command. More false reports, and a receipt beside a custom role. |
 | The case `second_backup_takes_a_moved_backups_id` | Looser. | Two tests check the new ID and the withheld debit apart. Neither founds a network from the moved backup. |
 | `DebitsGoOnAmongFarKeepers...`, `ARollingUpgrade` | As strict, by a later reader. | An order now lists the backup in their set-up, since it no longer lists itself. |
-| **Ports to signed votes** | | |
+| **Ports to signed votes,** [since made as strict](replica-tests-on-signed-votes.md#made-as-strict) | | |
 | 36 of the 42 with the same name | As strict, or stricter. | The same faults and limits. Some add six keepers. |
 | `ASuccessorThatMissedItsOwnPromotion...` | Looser. | Three keepers, of which the successor alone misses it. It was five, and two missed it. |
 | `ADamagedEntryHaltsTheKeeper...` | Looser. | The damage is there at the start. It came while the keeper ran. |

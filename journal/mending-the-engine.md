@@ -1,0 +1,56 @@
+# Mending the engine of signed votes before it became the default
+
+A model that had not written [the engine](signed-votes.md) read it, played liars on real processes, and took the faults that the other suites showed once networks were founded on it.
+It found nothing wrong in the two rounds. [Thin links](large-batches-wait-for-holders.md) and [the ported tests](replica-tests-on-signed-votes.md#made-as-strict) have their own pages.
+
+## An old disk that is left alone
+
+Two keepers became one, which committed an entry and was then put back on a disk from before the change. The removed keeper led it into the lone generation again, and it served without the entry.
+
+| option | why not |
+| --- | --- |
+| Halt if a certificate has the keeper's own vote for a block that its disk lacks | That proves an old disk. But from three keepers to one, the other two may have signed alone. |
+| Store a mark that the disk came there unsure | A pair that restarts during the change would need a vouch, and it is one more stored field. |
+| **An unsure keeper stores no closing or snapshot that leaves it alone** | |
+
+Nothing is stored, so a restart changes nothing. In a pair the closing cannot commit without that keeper, so it first rejoins. From three, one that has missed the closing needs a vouch, and its status says so.
+
+## Four syncs where two were counted
+
+With syncs of 3 s on three keepers of five, a commit took 12 to 18 s, and the case `known_slow_commits_end_no_epoch` failed. The simulation said 6 to 9 s.
+The first guess was queueing. But the log's `Sync` is two syncs: the data, and then a mark without which damage to it would pass for a torn write. So each round paid twice.
+
+| option | syncs a commit | why not |
+| --- | --- | --- |
+| before | 4 | |
+| Sign one's own vote early, and write block and lock together | 2 to 4 | It helps only a keeper whose vote is the last, and breaks the rule that nothing unsynced is signed. |
+| Let every mark ride on the next write | 2 | A power cut and damage to the last page would silently drop a lock, and a lone keeper would lose a confirmed entry. |
+| **The same, but *locked* waits for that next sync** | **3** | |
+
+Under load the third sync is the next block's, and costs the disk nothing. The case now has its seed after 97 s, of 120; Raft took 80. A *stored* vote can be lost to damage after a power cut, which counts as an old disk.
+
+## Keepers that talk only through one
+
+Raft served in a star, where four keepers hear only the fifth. Here nobody ever had a leader: a keeper had to hear a quorum to complain, to rejoin and to propose.
+Now it is enough to hear one that hears a quorum. That word may be a lie, so it counts for complaints only against a leader that has resigned. If it counted for silence, a liar and one cut-off keeper could end every view at once.
+With a word of up to 1 s ago, a minority that had just been cut off went on to other views. It must be from the last 0.3 s.
+
+## A far follower of three
+
+On an odd roster a read waits for one answer more than a majority, since two majorities may share only a liar. It waited 0.5 s for a keeper whose round trip was 0.9 s, and then went on without it.
+It no longer waits for one that cannot answer in time, or that has not since the last such wait. **A nearer follower still sets the pace,** and must: a commit by it and a lying leader reaches the reader no sooner.
+A lease would move that wait into the far keeper's commits. It was not built, since four and six keepers have no such wait.
+
+## Sound leaders that were named
+
+The keepers' simulation found two. A post that was in an uncommitted block counted as passed over, once older blocks were committed. And a leader that had just restarted was judged by its last run's steady beats.
+
+## Liars on real processes
+
+The faulty build lays one file over the engine (`internal/lab/testnet/planted/testdata/liar.go`). Six keepers carry 110 hosts, and the checkers judge the clients' record and a payout.
+Its 14 runs replace Raft's 14. New are a twin, which is a second engine with the same key and run; a leader that signs and votes for two chains; junk with flipped bits; and a slow leader.
+Forging, false acknowledgements and false snapshots are no longer played in a leader too, since leading gives no say in them. Raft's 33 planted guards are gone, and the simulation has the engine's.
+
+**A leader that delays every batch by 1.8 s stays, and costs no pay.** Hosts lost 0.000%, and claims were final after 3.9 s at the median, against 0.3 s.
+Heartbeats wait behind late batches, closing notes count however late they are logged, and the seal moves by up to 3 s for a late challenge.
+A budget of delay for all batches together would end that leader. But it would also replace sound ones whenever all are overloaded, so it was not built.
