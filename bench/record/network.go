@@ -139,7 +139,8 @@ func (n *network) cpu() (total time.Duration) {
 }
 
 func (n *network) saveProfile() {
-	response := must(http.Get("http://" + n.profiler + "/debug/pprof/profile?seconds=2"))
+	response, err := http.Get("http://" + n.profiler + "/debug/pprof/profile?seconds=2")
+	check(err)
 	defer response.Body.Close()
 	check(os.WriteFile(*profile, must(io.ReadAll(response.Body)), 0o600))
 }

@@ -15,7 +15,6 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/consensus/pki"
-	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -112,7 +111,7 @@ func (n *network) relay(ctx context.Context, to []uint64, questions []*pb.Questi
 		keeper := protocol.FindKeeper(n.Network.GetKeepers(), to[int(i)%len(to)])
 		transport := &http.Transport{TLSClientConfig: pki.KeeperConfig(keeper.GetId(), keeper.GetKey()), ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
 		service := api.NewUplinkServiceClient(&http.Client{Transport: transport}, "https://"+keeper.GetAddress(), envelope.ClientOptions(1<<28))
-		u := uplink{service, must(keys.Folder(n.Layout.Relay(i + 1)).Relay()).Token}
+		u := uplink{service, must(n.Layout.Relay(i + 1).Relay()).Token}
 		check(u.forward(ctx, nil)) // it connects
 		uplinks = append(uplinks, u)
 	}

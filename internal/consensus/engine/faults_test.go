@@ -333,7 +333,8 @@ func TestAnEmptyDiskRejoinsThoughItHearsOnlyAsManyAsMakeAMajorityWithIt(t *testi
 	c.crash(emptied.id)
 	emptied.disk.Wipe()
 	c.filter = func(m *Message) bool {
-		return !(m.From == emptied.id && slices.Contains(unheard, m.To) || m.To == emptied.id && slices.Contains(unheard, m.From))
+		isLost := m.From == emptied.id && slices.Contains(unheard, m.To) || m.To == emptied.id && slices.Contains(unheard, m.From)
+		return !isLost
 	}
 	c.start(emptied.id)
 	c.settle()

@@ -62,6 +62,7 @@ func (n *Node) tickPace() {
 		Current: n.self.standing == Current, Member: n.isMember(n.cfg.ID), Idle: n.applying.applied >= n.committed,
 		Leader: n.Leader(), Voters: n.roster(), LacksTime: n.lacksTime(), NoProofs: n.cfg.ProofsStalled != nil && n.cfg.ProofsStalled(),
 	}
+	facts.Behind = n.applying.applied < max(n.committed, n.state.CommitHead().Index) // guard: ahead-is-proven
 	_, facts.MonoMs = n.cfg.Clock()
 	for _, id := range n.roster() {
 		if l := n.link(id); l != n.self && n.isLive(l) {

@@ -18,7 +18,7 @@ import (
 const (
 	second = consensus.TicksASecond
 	// A keeper lags if it applies nothing for stuckTicks while most others are
-	// ahead of it, or for behindTicks while any is. It also lags if it does
+	// ahead of it, or for behindTicks while any is and can prove it. It also lags if it does
 	// apply, but is behindTicks behind most others.
 	stuckTicks  = 2 * second
 	behindTicks = 10 * second
@@ -66,7 +66,9 @@ type Facts struct {
 	// Current is set once the keeper has caught up since it started. Until then it is not expected to keep up.
 	Current, Member bool
 	// Idle is set if nothing committed is left to apply.
-	Idle      bool
+	Idle bool
+	// Behind is set if a certificate shows a commit that it has not applied.
+	Behind    bool
 	LacksTime bool
 	NoProofs  bool
 	Leader    uint64
@@ -207,7 +209,7 @@ func (m *Monitor) findLag() string {
 	// A keeper that lags goes on lagging until it has made up for it.
 	lagging := m.lag != ""
 	stuck := still >= stuckTicks && most(others, aheadFor(stuckTicks)) ||
-		still >= behindTicks && slices.ContainsFunc(others, aheadFor(behindTicks))
+		still >= behindTicks && m.facts.Behind && slices.ContainsFunc(others, aheadFor(behindTicks))
 	switch {
 	case m.facts.LacksTime:
 		return LagNoTime

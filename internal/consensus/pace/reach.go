@@ -69,6 +69,11 @@ func (m *Monitor) tickReach() {
 	}
 }
 
+// BlamesLeader reports whether this keeper has sound links to a majority, and none to the leader.
+func (m *Monitor) BlamesLeader() bool {
+	return m.reach.trouble == lagLeaderLink && m.findTrouble() == lagLeaderLink
+}
+
 func (m *Monitor) findTrouble() string {
 	switch f := m.facts; {
 	case !f.Current || !f.Member:

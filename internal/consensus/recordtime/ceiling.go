@@ -8,8 +8,7 @@ package recordtime
 const (
 	// StampToleranceMs is how far two sound keepers' readings of the time can differ.
 	StampToleranceMs = 2 * MaxClockErrorMs
-	// StartAllowanceMs is how far past its last stamp a keeper's ceiling starts. While record time
-	// is ahead of the clocks, one keeper that stayed up can so measure an outage of that length.
+	// StartAllowanceMs is the longest outage that one keeper which stayed up can measure for the rest, while record time is ahead of the clocks.
 	StartAllowanceMs = 30_000
 )
 
@@ -40,6 +39,41 @@ func (t *Time) takeCeiling(from uint64, theirs ceiling, sole bool) {
 	for id, p := range t.peers { // the result is a maximum, so the order does not matter
 		if id != from || sole {
 			t.ceiling.raise(min(theirs.ms, p.ceiling.at(theirs.monoMs)), theirs.monoMs)
+		}
+	}
+}
+
+// start is how far one other keeper's count may raise the ceiling of a keeper that has just started, and until when.
+type start struct {
+	allowance ceiling
+	endsMs    int64
+}
+
+// learnOutage takes the word of a keeper that says it has stayed up while record time was ahead. A liar could say so to
+// move the seal. So it counts only just after a start, once a majority is heard, and if none of them knows better.
+func (t *Time) learnOutage(monoMs int64) {
+	if monoMs > t.start.endsMs { // guard: allowance-ends
+		return
+	}
+	if _, agreed := t.Read(); !agreed {
+		return
+	}
+	t.start.endsMs = min(t.start.endsMs, monoMs+freshMs)
+	var witnesses []uint64
+	for _, id := range t.record().Voters {
+		switch p := t.peer(id); {
+		case !p.fresh(monoMs):
+		case !p.beat.Count.Ahead && !p.beat.Clockless: // guard: others-know-better
+			return
+		case p.beat.Count.Term != 0:
+			witnesses = append(witnesses, id)
+		}
+	}
+	for _, id := range witnesses {
+		p := t.peer(id)
+		if count := (ceiling{p.beat.Count.Ms, p.beatMs}).at(monoMs); count <= t.start.allowance.at(monoMs) {
+			t.ceiling.raise(count, monoMs)
+			t.followCount(id, p.beat, p.beatMs)
 		}
 	}
 }

@@ -5,6 +5,7 @@ package recordtime
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"slices"
 )
 
@@ -53,13 +54,16 @@ type Time struct {
 	agreed  agreedTime
 	ceiling ceiling
 	lead    lead
+	start   start
 }
 
 // New starts on a log whose last stamp record gives.
 func New(id uint64, clock Clock, record func() Record, logger *slog.Logger) *Time {
 	_, mono := clock()
-	start := ceiling{record().Stamp + StartAllowanceMs, mono}
-	return &Time{id: id, clock: clock, record: record, logger: logger, peers: map[uint64]*peer{}, ceiling: start}
+	stamp := record().Stamp
+	t := &Time{id: id, clock: clock, record: record, logger: logger, peers: map[uint64]*peer{}, ceiling: ceiling{stamp, mono}}
+	t.start = start{allowance: ceiling{stamp + StartAllowanceMs, mono}, endsMs: math.MaxInt64}
+	return t
 }
 
 // Beat is what a keeper regularly tells another of its clocks.
@@ -99,6 +103,8 @@ func (t *Time) Take(from uint64, b Beat, sole bool) (first bool) {
 	first = !p.heard
 	p.take(b, mono)
 	t.takeCeiling(from, ceiling{b.CeilingMs, mono}, sole)
+	p.beat, p.beatMs = b, mono
+	t.learnOutage(mono)
 	t.followCount(from, b, mono)
 	return first
 }
@@ -148,6 +154,9 @@ type peer struct {
 	recordOffsetMs int64
 
 	ceiling ceiling
+	// beat is its last, which came at beatMs.
+	beat   Beat
+	beatMs int64
 }
 
 func (p *peer) echo(monoMs int64) int64 {

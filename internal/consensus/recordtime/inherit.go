@@ -5,13 +5,14 @@ type Knowledge struct {
 	agreed  agreedTime
 	ceiling ceiling
 	lead    lead
+	start   start
 	// readings has those of other keepers' clocks that were fresh.
 	readings map[uint64]peer
 }
 
 // Knowledge is for another Time with the same monotonic clock.
 func (t *Time) Knowledge() Knowledge {
-	k := Knowledge{t.agreed, t.ceiling, t.lead, map[uint64]peer{}}
+	k := Knowledge{t.agreed, t.ceiling, t.lead, t.start, map[uint64]peer{}}
 	_, mono := t.clock()
 	for id, p := range t.peers {
 		if p.fresh(mono) {
@@ -24,6 +25,7 @@ func (t *Time) Knowledge() Knowledge {
 // Inherit takes over from the Time of an earlier log, whose terms all count as the first.
 func (t *Time) Inherit(k Knowledge) {
 	t.agreed, t.lead = k.agreed, k.lead
+	t.start = k.start
 	t.lead.Term = min(t.lead.Term, 1)
 	t.ceiling.raise(k.ceiling.ms, k.ceiling.monoMs)
 	for id, theirs := range k.readings {

@@ -67,7 +67,7 @@ func (t *Time) followCount(from uint64, b Beat, monoMs int64) {
 func (t *Time) runOn(clocksMs, monoMs int64, agreed bool) int64 {
 	l, countMs := &t.lead, t.countAt(monoMs).Ms
 	behindLog := t.record().Stamp-clocksMs > longestStandstillMs // guard: run-on
-	behindOthers := l.advised && countMs-clocksMs > MaxClockErrorMs
+	behindOthers := l.advised && min(countMs, t.ceiling.at(monoMs))-clocksMs > MaxClockErrorMs
 	switch {
 	case !l.Ahead && agreed && (behindLog || behindOthers):
 		l.Ahead = true

@@ -25,8 +25,8 @@ func TestAKeeperThatHasMetTwoHistoriesDoesNotStartAgain(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{Configure: func(_ uint64, config *keeper.Config) { config.NewReplica = newReplica }})
 	c.Stop(1)
 	newReplica = func(config consensus.Config) (keeper.Replica, error) {
-		real, err := keeper.NewReplica(config)
-		return forked{real}, err
+		log, err := keeper.NewReplica(config)
+		return forked{log}, err
 	}
 	c.Start(1)
 	if err := c.Halt(1); !errors.Is(err, engine.ErrForked) {

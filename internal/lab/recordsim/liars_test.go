@@ -265,6 +265,75 @@ func TestAFollowerCannotMoveRecordTime(t *testing.T) {
 	c.expectTrueStamp(5)
 }
 
+// A keeper that has restarted allows for an outage. The liar seconds that, and then says that record time is ahead, or stamps so.
+func TestARestartLetsNoLiarMoveRecordTime(t *testing.T) {
+	const aheadMs = 4500
+	for _, leader := range []uint64{1, 2} {
+		for _, lieAfterMs := range []int64{0, 10 * second} {
+			c := lying(t, 6)
+			c.elect(leader)
+			c.commit(2)
+			liesFromMs := c.nowMs + lieAfterMs
+			c.changeBeats(1, func(to uint64, b *engine.Beat) {
+				b.Time.CeilingMs += hour
+				if c.nowMs >= liesFromMs && c.at(to).process != nil {
+					b.Time.Count = recordtime.Count{Ms: c.trueMs() + aheadMs, Term: c.status(to).Term, Ahead: true}
+				}
+			})
+			c.start(5)
+			c.run(lieAfterMs + second)
+			c.liar.tell(leader, &engine.Submit{Item: engine.NewItem(engine.Rejoin, []byte("a run..."))})
+			c.run(2 * second)
+			if leader == 1 {
+				c.lie(withholdsOffers, signsEverything)
+				c.forge(c.ids[1:], c.trueMs()+aheadMs, batch("ahead"))
+				c.run(second)
+			}
+			for _, id := range c.ids[1:] {
+				c.want(apart(c.at(id).Now(), c.trueMs()) <= 5, "under leader %d, keeper %d is %d ms ahead", leader, id, c.at(id).Now()-c.trueMs())
+			}
+			c.expectTrueStamp(2)
+		}
+	}
+}
+
+// All restart. The liar waits until they serve again, so that no outage would hide the jump.
+func TestALiarCannotMeasureAnOutageLate(t *testing.T) {
+	c := lying(t, 4)
+	c.elect(2)
+	c.commit(2)
+	c.start(2, 3, 4)
+	c.run(5 * second)
+	c.lose(func(m engine.Message) bool {
+		if b, is := m.Body.(*engine.Beat); is {
+			b.Time.Clockless = true // as all would say after a short cut
+			if m.From == 1 {
+				b.Time.Count = recordtime.Count{Ms: c.trueMs() + 4500, Term: c.status(m.To).Term, Ahead: true}
+			}
+		}
+		return false
+	})
+	c.run(second)
+	c.lose(nil)
+	c.expectTrueStamp(2)
+}
+
+func TestALeaderThatSaysItsLinksAreBadIsReplaced(t *testing.T) {
+	c := lying(t, 6)
+	c.changeBeats(1, func(_ uint64, b *engine.Beat) { b.Pace.Receives, b.Pace.CutOff = false, false })
+	c.keepProposing(3*second, 2)
+	lagged, _ := c.load(10 * second)
+	c.want(lagged == 0 && !c.leads(1), "keepers %v have lagged", lagged)
+}
+
+func TestAKeeperThatSaysItIsAheadMakesNoIdleKeeperLag(t *testing.T) {
+	c := lying(t, 6)
+	c.elect(2)
+	c.changeBeats(1, func(_ uint64, b *engine.Beat) { b.Pace.Applied = 1 << 30 })
+	c.run(15 * second)
+	c.want(len(c.lagging()) == 0, "keepers %v lag", c.lagging())
+}
+
 func TestAFollowerCausesNoElectionAndHoldsNothingUp(t *testing.T) {
 	testmode.Full(t)
 	for _, name := range allHabits {
