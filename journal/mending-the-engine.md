@@ -54,3 +54,20 @@ Forging, false acknowledgements and false snapshots are no longer played in a le
 **A leader that delays every batch by 1.8 s stays, and costs no pay.** Hosts lost 0.000%, and claims were final after 3.9 s at the median, against 0.3 s.
 Heartbeats wait behind late batches, closing notes count however late they are logged, and the seal moves by up to 3 s for a late challenge.
 A budget of delay for all batches together would end that leader. But it would also replace sound ones whenever all are overloaded, so it was not built.
+
+## What a tester found
+
+A tester, a model with a liar of its own, left the votes alone and lied in the beats' reports. All three finds are of one kind: a number on which one keeper was believed.
+
+| the lie | what it did | mend |
+| --- | --- | --- |
+| As leader: "I receive nothing from you." | All five followers lagged for their link to the leader, and none complained of that. Nothing was served, for good. | It is a complaint. |
+| "Record time is 4.5 s ahead", after any keeper had restarted | The seal came early, and hosts lost 29% of their pay. | below |
+| "My writes take 2^60 ticks", while it was needed for a majority | A timeout overflowed, and was remembered for ever: 28 changes of leader a second. | A majority's writes count as no slower than the time for which they have been called slow. |
+
+A keeper's ceiling began 30 s past its last stamp, so that one keeper which stayed up could measure an outage while record time is ahead of the clocks. That slack lasted half an hour, and with the liar's as a second it spread to all.
+The journal had called it a lying leader's 31 s, and nobody had asked what that costs. It is now no part of the ceiling. It serves for 3 s after a majority is first heard, and only if none of them knows the time and denies being ahead.
+Dropping it altogether would be simpler, but time would then stand still through such an outage.
+
+Reading the other fields for the same kind found two more. "I have applied more" made idle keepers lag after 10 s, and now needs a commit to show it. An answer of 16,384 links was charged as a sixteenth of its size.
+The random liar had told most of these lies. But it changes them every few seconds and falls silent at the end, and the simulation asks for commits and reads, not for keepers that serve.

@@ -74,6 +74,6 @@ Eight settings of 1 to 5 and 7 keepers had 1,000 schedules each on an earlier bu
 ## What remains
 
 - A liar that drips bytes holds up a fetch for 8 s each time that it is asked, and a refill for 45 s once in ten minutes.
-- Each restart of a sound keeper lets a lying leader put record time up to 31 s ahead, as on Raft. The checker allows for that.
+- When a majority has just restarted, a liar can put record time up to 30 s past the last stamp. The checker allows that for every restart, and so [missed](mending-the-engine.md#what-a-tester-found) that one restart was enough. Scripts check that now.
 - Once the others have compacted past a fork, a snapshot replaces the loser's state without a halt. Only odd rosters can get there.
 - Random schedules have no limits on bandwidth, no damaged sectors at rest, and no keeper's core or ledger. Scripts have thin links, and `lab/sim` has the ledger.

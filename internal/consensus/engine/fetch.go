@@ -376,8 +376,9 @@ func (n *Node) takeAsk(from *link, m *Ask) {
 			answer.Items, size = append(answer.Items, item), size+len(item.Data)
 		}
 	}
-	if end := m.Through.Index; m.After < end && n.chain.holds(m.Through) {
-		after := max(m.After, n.chain.base(), end-min(end, maxAnswerLinks))
+	end := m.Through.Index
+	after := max(m.After, n.chain.base(), end-min(end, maxAnswerLinks))
+	if m.After < end && n.chain.holds(m.Through) && n.mayServe(from, int(end-after)*int(Link{}.cost())) {
 		answer.Parent = n.chain.at(after).point
 		for index := after + 1; index <= end; index++ {
 			answer.Links = append(answer.Links, n.chain.at(index).Link)

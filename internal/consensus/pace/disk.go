@@ -28,6 +28,8 @@ type writes struct {
 	writtenTick int64
 	// The last slow write took slowTicks. That is remembered for as long again, until forgetTick.
 	slowTicks, forgetTick int64
+	// quorumQuickTick is when a majority's writes last seemed quick.
+	quorumQuickTick int64
 }
 
 // BeginWrite is told of each write that is handed to the disk.
@@ -46,6 +48,9 @@ func (m *Monitor) tickWrites() error {
 	if m.writes.pending == 0 {
 		m.writes.writtenTick = m.ticks
 	}
+	if m.reportedWriteTicks() <= 0 {
+		m.writes.quorumQuickTick = m.ticks
+	}
 	if m.ticks-m.writes.writtenTick > int64(DeadDisk/consensus.TickInterval) {
 		return fmt.Errorf("the disk has finished no write for %v", DeadDisk)
 	}
@@ -63,7 +68,12 @@ func (m *Monitor) writeTicks() (ticks int64) {
 }
 
 // QuorumWriteTicks is how long a write takes on the quickest majority, or 0 if that is quick. No other leader could commit sooner.
+// In a bare majority that may be a liar's word. So it is no more than the time for which this keeper has heard it, and a report's way.
 func (m *Monitor) QuorumWriteTicks() int64 {
+	return min(max(m.reportedWriteTicks(), 0), m.ticks-m.writes.quorumQuickTick+second)
+}
+
+func (m *Monitor) reportedWriteTicks() int64 {
 	ticks := make([]int64, 0, 8)
 	for _, id := range m.facts.Live {
 		ticks = append(ticks, m.peer(id).WriteTicks)

@@ -163,7 +163,7 @@ var bugs = []bug{
 
 // scripts name the test that catches a bug, where random schedules seldom or never do.
 var scripts = map[string]string{
-	"liar-is-no-sole-heir":       "TestALiarThatClaimsToBeAheadDoesNotKeepTheLead",
+	"liar-is-no-sole-heir":       "TestALiarThatClaimsTheOnlySoundLinksDoesNotKeepTheLead",
 	"drip-counts-once":           "TestAKeeperThatDripsBytesHoldsUpOnlyOneRefill",
 	"base-replaces-lock":         "TestABaseReplacesAHigherLock",
 	"leaves-name-view":           "TestLeavesForAnEarlierViewBeginNoLaterOne",

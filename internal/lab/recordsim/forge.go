@@ -179,7 +179,7 @@ func (l *liar) misreport(b *engine.Beat) {
 		func() {
 			b.Time.Count.Ms, b.Time.Count.Ahead = b.Time.Count.Ms+pick[int64](l.world, 5*second, far), true
 		},
-		func() { b.Pace.Applied, b.Pace.WriteTicks = far, far },
+		func() { b.Pace.Applied, b.Pace.WriteTicks = far, pick[int64](l.world, far, far*far) },
 		func() { b.Pace.Lagging, b.Pace.CutOff, b.Pace.Receives = true, true, false },
 	)()
 }

@@ -229,8 +229,10 @@ func TestALeaderThatStampsAheadIsDeposedAndStaysOut(t *testing.T) {
 		c := lying(t, count)
 		elections := c.elections()
 		c.lie(withholdsOffers, signsEverything, campaigns, opensFreely)
+		var forgedAt voting.Head
 		for i := range 300 {
-			if s := c.at(2).State(); s.Generation.LeaderOf(s.View) == 1 {
+			if s := c.at(2).State(); s.Generation.LeaderOf(s.View) == 1 && forgedAt != (voting.Head{View: s.View, Point: s.Tip}) {
+				forgedAt = voting.Head{View: s.View, Point: s.Tip}
 				c.forge(c.ids[1:], c.trueMs()+1<<35, batch(fmt.Sprint("ahead ", i)))
 			}
 			c.propose(2, fmt.Sprint("x", i))
@@ -324,6 +326,24 @@ func TestALeaderThatSaysItsLinksAreBadIsReplaced(t *testing.T) {
 	c.keepProposing(3*second, 2)
 	lagged, _ := c.load(10 * second)
 	c.want(lagged == 0 && !c.leads(1), "keepers %v have lagged", lagged)
+}
+
+// It says so while it is needed for a majority. That must not outlast the need by much.
+func TestALiarsWordOnItsDiskSpoilsNoTimeout(t *testing.T) {
+	for _, ticks := range []int64{1 << 60, 1 << 40, 5 * minute / tickMs, -1 << 62} {
+		c := lying(t, 6)
+		c.changeBeats(1, func(_ uint64, b *engine.Beat) { b.Pace.WriteTicks = ticks })
+		c.run(minute)
+		elections := c.elections()
+		c.partition([]uint64{5, 6})
+		c.keepProposing(3*second, 2)
+		c.partition()
+		c.keepProposing(10*second, 2)
+		c.want(c.elections() == elections, "%d elections after a word of %d ticks", c.elections()-elections, ticks)
+		c.censorWord("post")
+		tookMs := c.insist(minute, small, 2, 3)
+		c.want(tookMs <= 6*second, "after a word of %d ticks, it has held proposals for %d ms", ticks, tookMs)
+	}
 }
 
 func TestAKeeperThatSaysItIsAheadMakesNoIdleKeeperLag(t *testing.T) {

@@ -342,3 +342,15 @@ func TestALiarThatClaimsToBeAheadDoesNotKeepTheLead(t *testing.T) {
 	tookMs := c.insist(minute, small, 2, 3)
 	c.want(tookMs <= 6*second, "it has held proposals for %d ms", tookMs)
 }
+
+// It is needed for a majority, and says that it gets nothing from the others, who so all lag.
+func TestALiarThatClaimsTheOnlySoundLinksDoesNotKeepTheLead(t *testing.T) {
+	c := lying(t, 6)
+	c.stop(5, 6)
+	c.lie(withholdsOffers)
+	c.setDelay(100)
+	c.changeBeats(1, func(_ uint64, b *engine.Beat) { b.Pace.Receives = false })
+	c.run(6 * second)
+	tookMs := c.insist(minute, small, 2, 3)
+	c.want(tookMs <= 6*second, "it has held proposals for %d ms", tookMs)
+}
