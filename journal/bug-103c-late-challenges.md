@@ -33,7 +33,9 @@ One epoch in virtual time, before these fixes: 20,000 steady hosts of weights `p
 
 So no timer, window or limit loses pay at that size. Virtual time charges nothing for CPU, which leaves a lack of cores as the likely cause of the 1 to 4% on one machine. Whether keepers or the swarm lack them was not traced.
 
-## Open: seed 56 again
+## Seed 56 again
+
+**Since fixed** by [pushed news](pushed-news.md), which have no gap between polls. It lost nothing in 26 runs, where the fault alone had cost over 0.1% in three of ten.
 
 At 8d0a9013 it lost 0.129% in one run, with a late challenge, and nothing in three more. Its leader loses 30% of packets at the challenge, and hosts are 300 ms away. The cause was not traced. One suspect is the gap between polls that stays after a late answer.
 

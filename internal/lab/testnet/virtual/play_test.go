@@ -193,24 +193,19 @@ func TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork(t *testing.T) {
 	})
 }
 
-// The leader loses packets at the challenge of epoch 2. The first try is the whole day. Later ones
-// play that fault alone, which takes half the time and shows the loss in about three runs of ten.
-func TestKnownIssueABadDayCanCostJustOverItsLimit(t *testing.T) {
+// The leader loses packets at the challenge of epoch 2. The later runs play that fault alone, as packets are lost by chance.
+func TestALeaderThatLosesPacketsAtTheChallengeCostsNoPay(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
+	const runsAlone = 4
 	s := scenario.GenerateBadDay(56)
+	play(t, s)
 	loss := s.Faults[slices.IndexFunc(s.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Loss })]
 	loss.Epoch = 1
-	knownbug.WantEveryTime(t, 40, func() (bool, string) {
-		r := playOut(t, s)
-		failure := soak.Judge(s, r, nil)
-		r.HonestPayLost = 0
-		if other := soak.Judge(s, r, nil); other != "" {
-			t.Fatal(other)
-		}
-		s.Epochs, s.Faults = 1, []scenario.Fault{loss}
-		return failure == "", failure
-	})
+	s.Epochs, s.Faults = 1, []scenario.Fault{loss}
+	for range runsAlone {
+		play(t, s)
+	}
 }
 
 func TestAFile(t *testing.T) {
