@@ -21,6 +21,8 @@ const (
 	crowdWait = 200 * time.Microsecond
 )
 
+func (c *Client) crowdSlack() time.Duration { return time.Duration(c.signed.hosts()) * crowdWait }
+
 // question makes a call with a client, and takes one keeper's word for it. It may run for several keepers at once.
 type question[T any] func(context.Context, *Client) (T, error)
 

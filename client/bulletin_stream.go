@@ -49,7 +49,7 @@ func (s *bulletinStream) follow(ctx context.Context, e *endpoint) error {
 }
 
 func (s *bulletinStream) readClocks() error {
-	ctx, cancel := context.WithTimeout(s.ctx, clocksLimit)
+	ctx, cancel := context.WithTimeout(s.ctx, clocksLimit+s.client.crowdSlack())
 	defer cancel()
 	cluster := s.client.cluster
 	request := &pb.ReadClocksRequest{Nonce: make([]byte, bulletins.NonceSize), KnownGeneration: cluster.knownGeneration()}
@@ -73,7 +73,7 @@ func (c *cluster) checker() bulletins.Checker {
 }
 
 func (s *bulletinStream) receive(request *pb.StreamBulletinsRequest) error {
-	overdue := time.AfterFunc(clocksLimit, func() {
+	overdue := time.AfterFunc(clocksLimit+s.client.crowdSlack(), func() {
 		s.misled.Store(true)
 		s.cancel(errStale)
 	})
@@ -84,12 +84,12 @@ func (s *bulletinStream) receive(request *pb.StreamBulletinsRequest) error {
 		if err == nil {
 			age = s.subscription.offer(s, message.GetBulletin(), news)
 		}
-		if err != nil || age > staleAfter {
+		if err != nil || age > staleAfter+s.client.crowdSlack() {
 			s.misled.Store(true)
 			return cmp.Or(err, errStale)
 		}
 		s.takeEarly(news, message.GetEarlyNews())
-		overdue.Reset(bulletinBeat + staleAfter - max(age, 0))
+		overdue.Reset(bulletinBeat + staleAfter + s.client.crowdSlack() - max(age, 0))
 		// A bulletin from the future shows that this machine's clock has stood still.
 		if s.subscription.isClockDue() || age < -time.Second {
 			return s.readClocks()

@@ -20,7 +20,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// docs/bulletins.md states these values.
+// docs/bulletins.md states these values. A crowd's slack is added to each limit.
 const (
 	// A client's home gives way to a path that has had a revision for behindAfter, while it has not.
 	behindAfter      = 2 * time.Second
@@ -175,7 +175,7 @@ func (s *subscription) isClockDue() bool {
 	return time.Now().After(s.renewAt)
 }
 
-// keepStream has a server replaced if the fault is its own. In an outage no other would do better, and a crowd would dial them all.
+// keepStream has a server replaced if the fault is its own. In an outage or an overload no other would do better, and a crowd would dial them all.
 func (s *subscription) keepStream(ctx context.Context, e *endpoint) {
 	for ctx.Err() == nil {
 		served := s.onServed.Wait()
@@ -194,6 +194,7 @@ func (s *subscription) keepStream(ctx context.Context, e *endpoint) {
 		}
 		isToBlame, pause := len(s.alive) > 0 || !wasAlive && !isServersRefusal(err), s.pauses.NextBackOff()
 		s.mu.Unlock()
+		isToBlame = isToBlame && refusalOf(err).GetReason() != pb.Reason_REASON_OVERLOADED
 		s.failures.Add(1)
 		s.onChange.Fire()
 		if wake.Sleep(ctx, retry.Jitter(pause), served) && isToBlame && !s.idle.Load() {
@@ -216,7 +217,7 @@ func (s *subscription) offer(from *bulletinStream, b *pb.Bulletin, news *pb.News
 	now, e := s.clock.now(), news.GetEpoch()
 	age = time.Duration(now-b.GetStamp()) * time.Millisecond
 	// A sound server can be a revision behind the keepers for a moment, and then sends the next at once.
-	if e.GetRevision() < s.clock.Revision || age > staleAfter {
+	if e.GetRevision() < s.clock.Revision || age > staleAfter+s.client.crowdSlack() {
 		return age
 	}
 	defer s.onChange.Fire()
@@ -226,7 +227,7 @@ func (s *subscription) offer(from *bulletinStream, b *pb.Bulletin, news *pb.News
 	}
 	// Servers do not push the revision that a challenge follows at once.
 	if e.GetRevision() > s.newest.News.GetEpoch().GetRevision() && e.GetPhase() != pb.Phase_PHASE_CHALLENGE {
-		time.AfterFunc(behindAfter+time.Duration(news.GetHosts())*crowdWait, func() { s.leaveIfBehind(from.endpoint, e.GetRevision()) })
+		time.AfterFunc(behindAfter+s.client.crowdSlack(), func() { s.leaveIfBehind(from.endpoint, e.GetRevision()) })
 	}
 	s.newest = Bulletin{Index: b.GetIndex(), Stamp: b.GetStamp(), News: news}
 	s.client.signed.noteTime(now, time.Now())

@@ -377,3 +377,15 @@ func TestALookUpInABusyRecordNeedsNoPatience(t *testing.T) {
 		must[*pb.GetAccountsResponse](t)(c.Share(Options{Patience: time.Nanosecond}).GetAccounts(t.Context(), new(pb.GetAccountsRequest)))
 	})
 }
+
+func TestTwoKeepersThatReadOneEntryAreTooFewForADebit(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, first, others := liarFirst(t)
+		keepBusy(append(others, first), func(n uint64) proto.Message { return &pb.GetSettingsResponse{Index: n} })
+		others[0].stop()
+		others[1].stop()
+		if err := c.CheckDebitKeepers(t.Context(), aDebit.GetOrder()); !Retryable(err) {
+			t.Errorf("with three keepers of five, the check gives %v", err)
+		}
+	})
+}

@@ -67,7 +67,7 @@ func (t *tally[T]) decide(ctx context.Context, news opinion[T]) opinion[T] {
 		t.askOneBut(ctx, []uint64{c.route.current().keeper()})
 		t.begin(ctx, func() opinion[T] { return t.hear(ctx, c) })
 	}
-	t.slack, t.isLate = time.Duration(c.signed.hosts())*crowdWait, c.fileOnly
+	t.slack, t.isLate = c.crowdSlack(), c.fileOnly
 	for ctx.Err() == nil {
 		changed, listed := c.cluster.onChange.Wait(), c.witnesses()
 		t.note(news)

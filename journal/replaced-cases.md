@@ -739,4 +739,4 @@ The other changes only add tests. The reader found no fault in the product code 
 
 ## A second reading of the changes since 8d0a9013
 
-Models that wrote none of these found each at least as strict as before: `TestKeepersThatLeftLongAgoStopNoBareMajority`, the former known issues of elections and forwarders, the three tests of lost indexes in 811d2c34, `TestOnlyASoundDealerRefutesAComplaint`, the split of the test with half silent, and 0f8fd85d. 9311e54a has the same checks, but fewer networks at once no longer starve each other. [One change of a checker](bug-103c-late-challenges.md#open-seed-56-again) was looser, and was not kept.
+Models that wrote none of these found each at least as strict as before: `TestKeepersThatLeftLongAgoStopNoBareMajority`, the former known issues of elections and forwarders, the three tests of lost indexes in 811d2c34, `TestOnlyASoundDealerRefutesAComplaint`, the split of the test with half silent, and 0f8fd85d. 9311e54a has the same checks, but fewer networks at once no longer starve each other. [One change of a checker](bug-103c-late-challenges.md#seed-56-again) was looser, and was not kept.
