@@ -44,14 +44,12 @@ func passesSecond(done, attacker float64) float64 {
 
 // AcceptedWithLiar returns what [Accepted] and [AcceptedWithSecond] do, if one of the keepers calls
 // every sample of its stripe right. A claimant can choose its index, so it gets the best stripe.
-// Only here does it matter where on the ring the spot samples lie, so this is for the worse of their two places.
+// Only here does it matter where on the ring the spot samples lie, and a module's place is no worse.
 func AcceptedWithLiar(done, attacker float64, keepers int) (first, withSecond float64) {
 	for place := range keepers {
 		stripe := vote.Stripe(0, place, keepers)
-		for _, spots := range []vote.Samples{vote.Spot(), vote.UnbondedSpot()} {
-			first = max(first, roundTheRing(attacker, done, done, spots, stripe))
-			withSecond = max(withSecond, roundTheRing(attacker, done, passesSecond(done, attacker), spots, stripe))
-		}
+		first = max(first, roundTheRing(attacker, done, done, vote.Spot(), stripe))
+		withSecond = max(withSecond, roundTheRing(attacker, done, passesSecond(done, attacker), vote.Spot(), stripe))
 	}
 	return first, withSecond
 }

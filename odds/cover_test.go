@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/support/testmode"
+	"kestrelgrid.example/assay/vote"
 )
 
 // The estimate shares no arithmetic with the ring, and counts cover as keepers do.
@@ -99,5 +100,21 @@ func TestAttackerAndSilenceMustFitTheWholeWeight(t *testing.T) {
 	s.Attacker, s.Silent = 0.71, 0.3
 	if _, err := Compute(s); err == nil {
 		t.Error("101% of the weight was accepted")
+	}
+}
+
+// The stated odds are computed for the first two samples.
+func TestAModulesSpotSamplesGiveNoWorseOdds(t *testing.T) {
+	testmode.Full(t)
+	const attacker, done, keepers, rounding = 0.5, 1 / 1.1, 6, 1 + 1e-9
+	open := passesSecond(done, attacker)
+	if got := roundTheRing(attacker, done, open, vote.UnbondedSpot(), vote.Samples{}); got > rounding*AcceptedWithSecond(done, attacker) {
+		t.Errorf("with no liar, 10%% of padding passes with chance %g", got)
+	}
+	_, stated := AcceptedWithLiar(done, attacker, keepers)
+	for place := range keepers {
+		if got := roundTheRing(attacker, done, open, vote.UnbondedSpot(), vote.Stripe(0, place, keepers)); got > rounding*stated {
+			t.Errorf("with a liar in place %d it passes with chance %g, not %g", place, got, stated)
+		}
 	}
 }

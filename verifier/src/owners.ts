@@ -312,8 +312,9 @@ function tokensWith({ tokens }: pb.Account, token: pb.Token): pb.Token[] {
   return all.filter(({ machines }) => machines > 0).sort((a, b) => Buffer.compare(a.key, b.key));
 }
 
+/** The order matters, since an owner's earnings never fall below 0 in between. */
 export function sweepAll(books: Books): void {
-  for (const [key, account] of books.accounts) {
+  for (const [key, account] of [...books.accounts].sort(([a], [b]) => (a < b ? -1 : 1))) {
     if (books.leaving.get(key)?.moves === false && !books.funded.has(key)) account.allowance = 0n;
     if (account.owner.length > 0) sweep(books, account);
   }
