@@ -21,6 +21,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [One way to confirm](one-confirm.md) | One function asks keepers in turn, then all, until enough agree. |
 | [One scheduler owns a call](one-scheduler.md) | One pure state machine in place of five layers of retries, and why a crowd's post waits ten times as long as designed. |
 | [The operator states each server's site](stated-sites.md) | Sites travel with the list of relays, under a second signature. |
+| [Votes cover the bonded samples](bonded-by-votes.md) | Keepers run two unbonded samples, and a few secret ones in two engines. First wrong votes are forgiven. |
 | [Second committees are called at once](calls-at-once.md) | Claims whose votes have stopped are gathered into few calls. |
 | [Certified rosters](certified-rosters.md) | Clients follow only a roster that the group key shows to be in force. |
 | [A change's deals are on the record](logged-deals.md) | The order carries the deals, and escrows replace complaints. |

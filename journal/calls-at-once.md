@@ -2,6 +2,8 @@
 
 **Decision.** A keeper calls a claim whose votes have stopped without waiting for its bonded samples, and gathers such claims into few calls. No rule or odds change.
 
+> **Later:** [Votes cover the bonded samples](bonded-by-votes.md). That page has the runs in turns with f0e808ab, and the profile of the calm day. The script now takes the seed's time from the record.
+
 ## The problem
 
 Earlier runs gave hosts few cores, so they were the limit. [`bench/bad-day`](../bench/bad-day/play.py) makes hosts quick, and gives each keeper one core.

@@ -75,3 +75,15 @@ The median is worse, though within the earlier range. In this crowd the queue is
 ## Checks
 
 The simulation's hosts send notes up to and past the deadline, and its forger logs late ones. In 400 schedules 2,187 notes were sealed, 60 late ones were logged and none of those counted. It catches three planted bugs: one keeper's word, a note that is held late, and a heartbeat that does not wait.
+
+The tournament has a cartel work on for 1.5 or 30 s after `seal_at`, while the freeze waits for notes (`TestNoLateRaiseGetsMoreTimeWithOneFaultyKeeper`):
+
+| the late raise is logged | pace, % of a raise at the very seal |
+| --- | --- |
+| as a note by one faulty keeper; also beside an early dummy that a sound keeper holds | 100.000 |
+| by that keeper as a plain claim too | 100.000 |
+| as a note by two faulty keepers, after 30 s: the control | 105.000 |
+
+Both verifiers pass over one keeper's late note, a note for a later seal and one after the freeze (`verifier/test/strays.test.ts`).
+
+The simulation's judge once paced a note by an earlier `seal_at` than the rules did. It had kept a keeper's word that the same keeper had since replaced.

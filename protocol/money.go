@@ -96,5 +96,5 @@ const ForgivenAfter = 1000
 // ForgivesWrongVotes reports whether wrong votes cost a validator nothing in an epoch, given the last in which it had any, or 0.
 // One whose engine has a bug learns of that from the first, and a lazy one goes on. journal/bonded-by-votes.md has the figures.
 func ForgivesWrongVotes(e *pb.Epoch, misledEpoch uint64) bool {
-	return RulesOf(e) >= Version7 && (misledEpoch == 0 || e.GetNumber() > misledEpoch+ForgivenAfter) // guard: forgive-once
+	return RulesOf(e) >= Version7 && (misledEpoch == 0 || e.GetNumber() > misledEpoch+ForgivenAfter)
 }

@@ -6,7 +6,7 @@ Run it from the top of the checkout that is to be measured. It needs go, clang a
 Keepers run the checkout's own program, on cores of their own, and pay the module's whole cost. Hosts run the same
 program with one line changed, so that a unit costs them nothing: they stand for machines that have their own cores.
 Their samples are counted, and are added to the number at 1 ms each on one core a host.
-The last line has the number. The exit code is 1 if the run has none. See journal/calls-at-once.md.
+The last line has the number. The exit code is 1 if the run has none. See journal/bonded-by-votes.md.
 """
 import argparse
 import http.client

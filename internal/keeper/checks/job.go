@@ -84,7 +84,7 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration) *Job {
 		return nil
 	}
 	e.underWay += len(tasks)
-	return &Job{planner: p, epoch: e, view: view, tasks: tasks}
+	return &Job{planner: p, epoch: e, view: view, tasks: tasks, purpose: toRule}
 }
 
 // worthWaiting reports whether the queue is too short to fill the lanes, and has been for less time than they take to run.

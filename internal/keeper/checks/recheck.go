@@ -108,7 +108,7 @@ func (j *Job) recheck(ctx context.Context, t task, done vote.Check) (added vote.
 		}
 	}
 	for sample := range j.epoch.bonded.Without(t.samples).Without(t.spoken).Each() {
-		if !wrong.Empty() && wrong.Within(j.epoch.bonded).Empty() { // guard: bonded-first
+		if !wrong.Empty() && wrong.Within(j.epoch.bonded).Empty() {
 			run(sample)
 		}
 	}
