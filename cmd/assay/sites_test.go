@@ -56,3 +56,17 @@ func TestSitesNeedRules7(t *testing.T) {
 	c := keepertest.New(t, keepertest.Options{From: keepertest.BooksOfRules(t, protocol.Version6)})
 	expectOn(t, c, sitesCommand(), exitBadInput, "need rules 7", "set", "north", "--keepers", "1")
 }
+
+func TestANewcomersSiteCanBeStatedBeforeItStarts(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Change(3, 4)
+	expectOn(t, c, sitesCommand(), 0, "", "set", "north", "--keepers", "4")
+	expectOn(t, c, sitesCommand(), 0, "south", "set", "south", "--keepers", "1")
+	list, err := c.AsOperator().LatestRelays(t.Context())
+	noError(t, err)
+	if site := protocol.SiteOfKeeper(list.GetSites(), 4); site != "north" {
+		t.Errorf("the newcomer is in %q", site)
+	}
+}

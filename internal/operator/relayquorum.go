@@ -25,6 +25,8 @@ const (
 type relayQuorum struct {
 	Operator
 	roster *pb.Roster
+	// waiting is the roster that waits for its new keeper, or nil.
+	waiting *pb.Roster
 	// rules is the version in force.
 	rules uint32
 }
@@ -46,7 +48,7 @@ func (o Operator) withRelayQuorum(ctx context.Context, try func(relayQuorum) err
 		if err != nil {
 			return err
 		}
-		err = try(relayQuorum{Operator: o, roster: settings.GetRoster(), rules: protocol.RulesOf(settings.GetEpoch())})
+		err = try(relayQuorum{Operator: o, roster: settings.GetRoster(), waiting: settings.GetNextRoster(), rules: protocol.RulesOf(settings.GetEpoch())})
 		if !client.Retryable(err) || time.Now().After(giveUpAt) {
 			return err
 		}

@@ -39,7 +39,7 @@ func (c *relayChanger) checkSite(latest *pb.RelayList) error {
 
 // keeperIDs returns those of the roster in force, and of a keeper that is joining.
 func (c *relayChanger) keeperIDs() []uint64 {
-	return slices.Compact(slices.Sorted(slices.Values(setup.IDs(slices.Concat(c.roster.GetKeepers(), c.Client.Keepers())))))
+	return slices.Compact(slices.Sorted(slices.Values(setup.IDs(slices.Concat(c.roster.GetKeepers(), c.waiting.GetKeepers())))))
 }
 
 // sitesAfter returns, unsigned, the sites of a changed list's relays and of the keepers. It is nil if none has ever been stated.
