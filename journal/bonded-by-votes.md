@@ -14,7 +14,7 @@ Once [second committees were called at once](calls-at-once.md), keepers spent ab
 | **Move the keepers' two samples to 64 and 65** | Chosen. It only turns the ring, so the odds stand, and hosts need no change. |
 | Leave the rule, and let a keeper's runner be its second engine | [Built](../experiments/second-engine), and slower than the rule with the same runner. It needs a runner, and the operator's word that it is not the compiler under another name. |
 
-With a lying keeper the place on the ring matters, since the stripes meet unevenly at sample 0. For 3 to 7 keepers and five paddings, the new place was never worse, so `assay odds` needed no change. A built-in puzzle keeps samples 0 and 1, as all of its samples cost the same.
+With a lying keeper the place on the ring matters, since the stripes meet unevenly at sample 0. For 3 to 7 keepers and five paddings, the new place was never worse, so `assay odds` needed no change. One bad day with 300 hosts of version 6, under keepers of rules 7, accepted and paid them all. A built-in puzzle keeps samples 0 and 1, as all of its samples cost the same.
 
 ## What each change gains
 
