@@ -54,7 +54,7 @@ The fault check's plan `six` runs 300 hosts, three relays and the operator's ord
 
 ## What the change of engine broke
 
-We ran every suite, and the finders' cases, on the new default. Each case that failed was run again on the last commit with Raft.
+We ran every suite, and the finders' cases, on the new default. Of 347 cases, 314 passed. Each that failed was run again on the last commit with Raft. One was our own set-up's fault, and 28 fail there too, about half since they read version 6's payout script from the manual. The other four are below.
 
 | case or test | cause | outcome |
 | --- | --- | --- |
@@ -65,3 +65,7 @@ We ran every suite, and the finders' cases, on the new default. Each case that f
 | `catch trusts-old-disk` | It planted its bug in Raft. | It is planted in the engine, and must break P5, where it had to break P7. |
 
 The last row was a wrong guess at first: the three keepers that should have forked stood still for 8 s, and we suspected the fetching of entries. But two of them had learnt a commit whose blocks only the dead and the old disk had held, so they rightly waited. Acknowledged openings were still lost when the others returned. That happens whether or not the three go on, so P5 is the promise that this bug always breaks. `stale-reads` still shows that P7 is judged.
+
+Two more came from [certified rosters](certified-rosters.md), by which a client no longer knows a keeper that is only ordered. `assay sites set` refused the newcomer, in the guide's own order of steps, and `examples/credit.ts` did not name a replaced operator's key. Both now read the settings.
+
+One run of `TestSixKeepersSettleEpochsBySignedVotes` had hung under the race detector. It has not come back, and is unexplained.
