@@ -69,5 +69,8 @@ A keeper's ceiling began 30 s past its last stamp, so that one keeper which stay
 The journal had called it a lying leader's 31 s, and nobody had asked what that costs. It is now no part of the ceiling. It serves for 3 s after a majority is first heard, and only if none of them knows the time and denies being ahead.
 Dropping it altogether would be simpler, but time would then stand still through such an outage.
 
+A fourth find was in [that day's own change](large-batches-wait-for-holders.md). A liar gave large junk to each follower apart. They passed it to the leader, which passed it all on at its own expense, and so lost its ration.
+Heartbeats then waited 15 s for batches that could reach no majority. The leader's ration is now that of all keepers here too, and heartbeats wait only for what a majority holds.
+
 Reading the other fields for the same kind found two more. "I have applied more" made idle keepers lag after 10 s, and now needs a commit to show it. An answer of 16,384 links was charged as a sixteenth of its size.
 The random liar had told most of these lies. But it changes them every few seconds and falls silent at the end, and the simulation asks for commits and reads, not for keepers that serve.

@@ -174,7 +174,11 @@ func (n *Node) takeSubmit(from *link, m *Submit) {
 	if !wellFormed || !n.isMember(from.id) || !n.lacks(item.digest, m.After) || !from.pending.hasRoom(item) {
 		return
 	}
-	if from.submitted.take(n.pool.refilled, rationBytes, item.Link(0, false).cost()) { // guard: proposers-ration
+	cost := item.Link(0, false).cost()
+	if from.id == n.viewLeader() {
+		cost /= int64(len(n.roster())) // it passes on for every keeper
+	}
+	if from.submitted.take(n.pool.refilled, rationBytes, cost) { // guard: proposers-ration
 		n.addPending(from, item)
 	} else if n.ticks >= from.warnTick {
 		from.warnTick = n.ticks + 60*second
@@ -286,10 +290,10 @@ func (n *Node) isCensoredAt(doublings uint) bool {
 	})
 }
 
-// pleadedAt returns the record time since which this keeper has waited for another's batch that is late, or zero.
+// pleadedAt returns the record time since which this keeper has waited for another's batch that the leader could have ordered, or zero.
 func (n *Node) pleadedAt() int64 {
 	for _, p := range n.pool.items {
-		if p.reminded != nil && p.from != n.self && p.Kind == Batch {
+		if p.reminded != nil && p.spread != nil && p.from != n.self && p.Kind == Batch {
 			return p.remindedMs
 		}
 	}

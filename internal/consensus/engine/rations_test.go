@@ -23,7 +23,7 @@ func nearlyUseUpRations(keepers ...*keeper) {
 	for _, k := range keepers {
 		for _, l := range k.links {
 			spent := allowance(k.pool.refilled + rationBytes - leftBytes)
-			l.submitted, l.offered = spent, spent
+			l.submitted, l.offered, l.passedOn = spent, spent, spent
 		}
 	}
 }
@@ -68,6 +68,34 @@ func TestAFollowerFillsNoDisk(t *testing.T) {
 		if size := junkBytesOn(sound); size == 0 || size > leftBytes+junkBytes || c.leader() != leader {
 			t.Errorf("keeper %d has logged %d bytes of %s, and has %+v", sound.id, size, name, sound.Status())
 		}
+	}
+}
+
+// Each follower passes its part on to the leader, which passes all of it on to the rest.
+func TestJunkThroughEveryFollowerLeavesTheLeaderItsRation(t *testing.T) {
+	const size = 2 * maxUrgentItemBytes
+	c := started(t, 6)
+	leader, liar, sound := c.leader(), c.followers()[0], c.followers()[1:]
+	nearlyUseUpRations(c.up()...)
+	for _, k := range sound {
+		for i := range leftBytes / size {
+			c.tell(liar, k, &Submit{Item: junk(fmt.Sprint(k.id, " ", i), size)})
+		}
+	}
+	c.run(3000)
+	c.propose(leader, string(junk("the leader's own", leftBytes/2).Data))
+	before := len(leader.machine.entries)
+	c.await("the leader's batch", 1000, func() bool { return len(leader.machine.entries) > before })
+}
+
+func TestHeartbeatsWaitForNoBatchThatAMajorityLacks(t *testing.T) {
+	c := started(t, 6)
+	liar, sound := c.followers()[0], c.followers()[1]
+	c.tell(liar, sound, &Submit{Item: junk("junk", junkBytes)})
+	c.filter = func(m *Message) bool { return m.Urgent() }
+	c.run(1500)
+	if s := sound.Status(); len(sound.pool.items) != 1 || s.PleadedAt != 0 {
+		t.Errorf("with %d items in its pool, keeper %d has %+v", len(sound.pool.items), sound.id, s)
 	}
 }
 
