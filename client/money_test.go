@@ -260,3 +260,16 @@ func TestARefusalWithNoReasonIsNoAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestOneFaultyKeeperInventsNoEarningsWhileNoOtherAnswers(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, others := liarFirst(t)
+		liar.books.payee = &pb.Account{Key: []byte{1}, Balance: 900, Earnings: 900}
+		for _, m := range others {
+			m.stop()
+		}
+		if earners, err := c.Accounts(t.Context(), &pb.ListAccountsRequest{WithEarnings: true}); !Retryable(err) {
+			t.Errorf("the client would pay %v (%v)", earners, err)
+		}
+	})
+}
