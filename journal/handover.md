@@ -53,7 +53,7 @@ All on a shared machine with about four times as many runnable threads as cores,
 | --- | --- |
 | The usual schedules, 100 and then 600 | 5 and then 2 failed. See below. |
 | Faults aimed at the handover's steps, 300 schedules of 1 to 7 keepers | 4 failed, none by the handover. |
-| The same, 2,000 further schedules | Two failed: see below. |
+| The same, 2,000 further schedules | 5 failed, by two causes that are below. After those fixes none of the 2,000 did, with 9,255 keepers' handovers. |
 | Six planted bugs | Five were caught. The sixth, a rejoin past the end, was "caught" only by an error of the checker, and got a scripted fault. |
 | Whole runners in virtual time, with links of 20 ms and 1 to 6 keepers | No read failed, and no proposal waited a second. |
 | f0e808ab with 1, 3 and 5 keepers, rolled, activated with a kill at each of four steps, and grown to six; 4 hosts and two credits a second | All three failed by the test's own errors: a hosts' file that the importer refused, and a new keeper that was given the old network file. Then all passed, also with 16 hosts. No claim or credit was lost, and epoch 1's answers stayed. |
@@ -70,6 +70,7 @@ The record stands still while a majority stores the last epoch. That has not bee
 - **Record time stepped back by a millisecond,** just as a keeper had no leader, so it seemed to have served then. The readings are now inherited too.
 - **A keeper that was generations behind ignored the others' count** while record time ran ahead of the clocks, and began to serve with a time 1.3 s old. That was the engine's, with or without a handover.
 - **A keeper that had been away by a fast clock reported that time in every heartbeat,** and so logged its notes too early. Version 6 reports it too, but has no notes.
+- The check that record time does not jump was twice too strict: when all clocks jumped in that very moment, and when a keeper came late to a record that had gone on under fast clocks.
 - A pair on Raft stops if one misses fast clocks. That is a limit of Raft, before any handover, so these schedules give pairs no fast clocks.
 
 ## Freezing Raft

@@ -108,6 +108,9 @@ func (w *world) checkHandover(p *process, raft, votes node) {
 	if s := raft.Status(); s.Recovering || s.Lagging || s.Leader == 0 || w.fastMs != 0 {
 		return
 	}
+	if raft.Now() < w.auditor.ledger.View().Now()-recordtime.StampToleranceMs {
+		return // the others have gone on under fast clocks, and only the new engine can know that
+	}
 	if jump := votes.Now() - raft.Now(); max(jump, -jump) > recordtime.StampToleranceMs {
 		w.fail("time", "keeper %d's record time jumps by %d ms at the handover", p.id, jump)
 	}

@@ -38,7 +38,11 @@ func TestFaultsAtEachStepOfTheHandover(t *testing.T) {
 
 // Most of the usual schedules leave Raft at their first settlement, before it has a snapshot.
 func TestStormsOnANetworkThatStaysOnRaft(t *testing.T) {
-	parallel.Runs(int(*schedules/6), 1, func(from, to int) {
+	count := *schedules / 6
+	if *stopAfter == 1 {
+		count = *schedules // a search for a planted bug
+	}
+	parallel.Runs(int(count), 1, func(from, to int) {
 		for seed := *firstSeed + uint64(from); seed < *firstSeed+uint64(to) && (*stopAfter > 1 || !t.Failed()); seed++ {
 			w := newWorld(seed, nil)
 			w.rollout.staysOnRaft = true
