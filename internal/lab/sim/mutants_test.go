@@ -66,7 +66,7 @@ var playedBy = map[string]string{
 	"give grace without end":        "TestAnEpochSettlesThroughLongStalls", "settle when only votes are in": "TestAnEpochWaitsForKeepersThatRuleLate",
 	"apply Raft's entries past its end": ofHandover, "count a rejoin past Raft's end": ofHandover, "leave Raft with no second seal": ofHandover,
 	"never resend a snapshot": ofRaft, "replay entries kept before a snapshot": ofRaft, "count untrusted keepers in reads": ofRaft,
-	"count untrusted acknowledgements": ofRaft, "count an empty disk in a cold quorum": ofRaft, "take messages for an earlier run": ofRaft,
+	"count untrusted acknowledgements": ofRaft, "count an empty disk in a cold quorum": ofRaft,
 	"vote again for the same candidate": ofRaft, "keep a restarted follower's progress": ofRaft, "rejoin on any keeper's entry": ofRaft,
 	"be sure on leaving Raft": ofHandover, "take Raft's disk for an empty one": ofHandover, "forget the time on leaving Raft": ofHandover,
 }
