@@ -73,6 +73,8 @@ With 16 uneven machines for 10 epochs, the cartel of half earned this much of ho
 | 10% | 88.5% | -1.6% |
 | 100% | 12.7% | -15.9% |
 
+With 40 machines for 100 epochs it earned 17.2, -10.8 and -20.0%. One doubled claim was paid, where `r²` gives 500.
+
 It stays a stated limit that some padding passes above the odds. Only all 128 samples in two engines would end that, at nine times the cost of a day with half the weight silent.
 
 ## Forgiving the first wrong votes
