@@ -23,6 +23,7 @@ var ErrTooLarge = errors.New("the answer is too large")
 // Timeouts say when a client gives up its connection.
 type Timeouts struct {
 	// A connection that has been silent for Ping is pinged, and closed after as long again.
+	// With a stream it first waits twice as long, or a ping would run just ahead of each beat.
 	Ping time.Duration
 	// One that has had no call for Idle is closed in place of its next ping.
 	Idle time.Duration
@@ -242,14 +243,29 @@ func (c *Client) finish(call uint32, w waiter, r reply) {
 type pingingReader struct{ *Client }
 
 func (r pingingReader) Read(p []byte) (int, error) {
-	for pinged := false; ; pinged = true {
+	pinged := false
+	for silences := 0; ; silences++ {
 		_ = r.conn.SetReadDeadline(time.Now().Add(r.timeouts.Ping)) // it fails only if the read does
 		n, err := r.conn.Read(p)
 		if n > 0 || pinged || !errors.Is(err, os.ErrDeadlineExceeded) || r.longIdle() {
 			return n, err
 		}
-		r.send(Signal(Ping, 0))
+		pinged = silences > 0 || !r.hasStream()
+		if pinged {
+			r.send(Signal(Ping, 0))
+		}
 	}
+}
+
+func (c *Client) hasStream() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, w := range c.calls {
+		if w.parts != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Client) longIdle() bool {
