@@ -16,8 +16,9 @@ import (
 const (
 	// A batch is overtaken once it has had no answer for a delay, and a majority
 	// of keepers have each answered a later one of its kind in a part in schedule.SlowFactor of its time.
-	// That delay grows with the epoch's claims, up to longestDelay.
-	longestDelay = time.Second
+	// That delay grows with the epoch's claims, up to longestDelay. In a crowd a sound keeper is often
+	// a second behind the others, with its posts in the log already, and copies would only add to the load.
+	longestDelay = 5 * time.Second
 	// slowFor is how long its keeper then gets no batch that another can take.
 	slowFor      = 5 * time.Second
 	compareEvery = 200 * time.Millisecond
