@@ -56,6 +56,7 @@ Gone are the races of status calls, the timing of one against another, and both 
 | A stay ends with a move. | After an election a client dialled a second server though its own served again, and so sometimes held three connections. It asks once more first. |
 | An upload gets the delay for each KiB, as in version 6. | 300 ms away that is 2 s a KiB. On bad day 106 a relay that dropped posts held an opening for 29 s, and the claim was abandoned. It is now 250 ms, within half of the time left, unless a greeting shows a full link. |
 | Any silent server may be left for a new connection. | Relays at five times their capacity answer a ping after 2 s. 4,000 hosts then made 9.3 connections each, and 9.7 calls for the status, and 22 s of work took 45. A client with streams now keeps to its paths for a while, and greets by a ping. |
+| A failure is stale if it came before the last move. | In virtual time both can have one instant. Two calls then moved their client to and fro for ever, and a bad day hung. Moves are counted. |
 | A stream goes by bytes alone. | An export stayed 12 s at a relay that said it was not ready. Its ping is a call for the status, and that answer counts. |
 
 ## Two known issues

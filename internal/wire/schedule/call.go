@@ -91,6 +91,8 @@ type visit struct {
 	// failure is how the last try ended, at failedAt, or Look. The server has failed so since failingSince.
 	failure                Kind
 	failedAt, failingSince time.Time
+	// moves is the client's count at failedAt. A failure from before its last move is no reason for another.
+	moves int
 	// restUntil is when it may be asked again, and askedUntil the end of the pause that it has asked for.
 	restUntil, askedUntil time.Time
 	// broke is set once an open connection has broken, and mayReturn until the try that follows that at once.
@@ -297,10 +299,10 @@ func (c *Call[S]) noteFailure(t *try[S], failure Kind, asked time.Duration) {
 		c.troubleAt = c.now
 		c.Prolong(c.now.Add(c.Patience))
 	}
-	if v.failure != failure || v.failedAt.Before(c.memory.movedAt) {
+	if v.failure != failure || v.moves != c.memory.moves {
 		v.failingSince = c.now
 	}
-	v.failure, v.failedAt, c.failedAt = failure, c.now, c.now
+	v.failure, v.failedAt, v.moves, c.failedAt = failure, c.now, c.memory.moves, c.now
 	if t.paid && failure != Overloaded {
 		c.memory.Budget.giveBack() // a server that is out of service must not use up the way to one that is not
 	}

@@ -216,3 +216,37 @@ func TestACallThatRunsLateBlamesNoServerUntilItKeepsTimeAgain(t *testing.T) {
 		}
 	}
 }
+
+// Each call has a try open at the server that has just failed the other.
+func TestTwoCallsDoNotMoveTheirClientToAndFro(t *testing.T) {
+	memory, now := new(Memory), dawn
+	servers := []Server[int]{{ID: 0, Connected: true}, {ID: 1, Connected: true}}
+	moves := 0
+	tell := func(c *Call[int], kind Kind, server int) {
+		for e := (Event[int]{Kind: kind, Server: server}); moves < 10; e = (Event[int]{}) {
+			e.Servers = servers
+			switch c.Next(now, e).Do { //nolint:exhaustive // the other steps come to nothing
+			case Wait:
+				return
+			case Move:
+				servers, moves = []Server[int]{servers[1], servers[0]}, moves+1
+			}
+		}
+	}
+	terms := Terms{Servers: 2, Slowdown: 1, Queue: Limit, Patience: time.Minute}
+	calls := []*Call[int]{NewCall[int](now, terms, memory), NewCall[int](now, terms, memory)}
+	for ; now.Sub(dawn) <= LeastDelay; now = now.Add(LeastDelay / 2) {
+		tell(calls[0], Look, 0)
+		tell(calls[1], Look, 0)
+	}
+	now = dawn.Add(LeastDelay)
+	tell(calls[1], Refused, 1)
+	tell(calls[0], Refused, 0)
+	for range 10 {
+		tell(calls[1], Look, 0)
+		tell(calls[0], Look, 0)
+	}
+	if moves != 1 {
+		t.Errorf("the client moved %d times", moves)
+	}
+}

@@ -14,8 +14,8 @@ type Memory struct {
 	Budget Budget
 	// ServedAt is when the home last answered.
 	ServedAt time.Time
-	// movedAt is when a call last left a home that could not serve.
-	movedAt time.Time
+	// moves counts how often a call has left a home that could not serve.
+	moves int
 	// These last until the home answers. It has refused calls since refusedAt, and servers have since troubleAt.
 	refusedAt, troubleAt time.Time
 	// hasMoved is set once a server has been left, and overloadStay once one has been left for want of room.

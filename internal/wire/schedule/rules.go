@@ -90,7 +90,7 @@ func (c *Call[S]) send(t *try[S]) Step[S] {
 // leaveHome moves the client from a home that has failed this call.
 func (c *Call[S]) leaveHome() (Step[S], bool) {
 	v := c.visits[c.home()]
-	if v == nil || v.failure == Look || v.failure == Denied || c.tryAt(c.home()) != nil || v.failedAt.Before(c.memory.movedAt) {
+	if v == nil || v.failure == Look || v.failure == Denied || c.tryAt(c.home()) != nil || v.moves != c.memory.moves {
 		return Step[S]{}, false
 	}
 	if len(c.tries) > 0 { // a server that the call has reached meanwhile
@@ -101,7 +101,7 @@ func (c *Call[S]) leaveHome() (Step[S], bool) {
 		// One that refuses is a better home than one that hangs.
 		for _, s := range c.servers[1:] {
 			if other := c.visits[s.ID]; other != nil && other.failure == Refused {
-				other.failedAt = c.now
+				other.moves = c.memory.moves + 1
 				return c.move(s.ID, v.failure), true
 			}
 		}
@@ -129,7 +129,8 @@ func (c *Call[S]) leaveHome() (Step[S], bool) {
 }
 
 func (c *Call[S]) move(to S, failure Kind) Step[S] {
-	c.memory.movedAt, c.memory.refusedAt, c.memory.hasMoved = c.now, time.Time{}, true
+	c.memory.moves++
+	c.memory.refusedAt, c.memory.hasMoved = time.Time{}, true
 	if v := c.visits[to]; v != nil && failure != silent {
 		v.failure = Look // it gets another try before it is left again
 	}
