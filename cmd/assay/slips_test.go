@@ -25,6 +25,8 @@ func TestAPlainDebitThatMayUndoACreditTakesNoEarnings(t *testing.T) {
 	for _, amount := range []string{"5000", "4500"} {
 		expectOn(t, c, debitCommand(), exitBadInput, `such as "mistake", add --deposit`, "--id", "undo", "host-0", amount)
 	}
+	expectOn(t, c, debitCommand(), exitBadInput, "unless it equals the last credit, add --force", "--id", "undo", "host-0", "5000")
+	expectOn(t, c, debitCommand(), exitBadInput, "set deposit if it undoes the credit", "--id", "forced", "--force", "host-0", "5000")
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "undo", "--deposit", "host-0", "5000")
 	expectEarnings(t, c, "host-0", 50)
 

@@ -83,7 +83,7 @@ func (o Operator) refuseUnclearDebit(ctx context.Context, t *pb.Transfer, a *pb.
 		return err
 	}
 	return fmt.Errorf("key %x has %d of unpaid earnings, which this debit would take first. If it undoes a credit such as %q, add --deposit; "+
-		"if it pays earnings, add --earnings; or %w", t.GetHost(), earnings, credit.GetOrder(), ErrNeedsForce)
+		"if it pays earnings, add --earnings; or, unless it equals the last credit, %w", t.GetHost(), earnings, credit.GetOrder(), ErrNeedsForce)
 }
 
 // refuseLargeEarnings refuses a credit that makes more earnings than an epoch does, beside those that may undo a debit.
