@@ -117,10 +117,11 @@ func TestAHostAsksASecondKeeperWithNoSecondDial(t *testing.T) {
 		request := &pb.WatchRequest{Host: make([]byte, 32)}
 		must[*pb.WatchResponse](t)(c.Watch(t.Context(), request))
 		time.Sleep(2 * time.Second)
-		must[*pb.WatchResponse](t)(c.Via(c.choices(true)[1].id).Watch(t.Context(), request))
+		second := c.choices(true)[1].id
+		must[*pb.WatchResponse](t)(c.Via(second).Watch(t.Context(), request))
 		time.Sleep(2 * silenceLimit)
 		for i, m := range preferred {
-			if dials, open := m.dials.Load(), m.live.Load(); dials != 1 || (open > 0) != (i < 2) {
+			if dials, open := m.dials.Load(), m.live.Load(); dials != 1 || (open > 0) != (i == 0 || m.id == second) {
 				t.Errorf("choice %d was dialled %d times, and has %d connections open", i, dials, open)
 			}
 		}

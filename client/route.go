@@ -224,7 +224,7 @@ func (r *route) setPaths(home *endpoint) {
 
 // addsSite reports whether a server is sound, and in another site than some paths. Where one site has most servers, only some hosts may take the others.
 func (r *route) addsSite(paths []*endpoint, e *endpoint) bool {
-	return !isRecent(e.faultAt.Load()) && !slices.ContainsFunc(paths, func(path *endpoint) bool { return r.members.placed.isNear(path, e) })
+	return !isRecent(e.faultAt.Load()) && !slices.ContainsFunc(paths, func(path *endpoint) bool { return r.members.placed.mayBeNear(path, e) })
 }
 
 // demote makes an endpoint the last choice until the members change, and returns the first choice.

@@ -66,6 +66,19 @@ func TestAHostsPathsEndInSeveralSitesWhateverTheNames(t *testing.T) {
 	}
 }
 
+func TestWithNoStatedSitesPathsEndInAddressesThatSortFarApart(t *testing.T) {
+	for _, each := range []int{1, 2, 3, 10} {
+		list := sitedRelays(each, each, each)
+		for i, relay := range list.GetRelays() {
+			relay.Address = fmt.Sprintf("site%d-%d.invalid:7400", i%3, i/3)
+		}
+		unsited := &pb.RelayList{Generation: 1, Relays: list.GetRelays()}
+		if inOneSite, _ := choosePaths(clusterOf(unsited), list.GetSites()); inOneSite > 0 {
+			t.Errorf("with %d relays a site, %.3f have all their paths in one", each, inOneSite)
+		}
+	}
+}
+
 func TestPathsToKeepersEndInSeveralSites(t *testing.T) {
 	network := &pb.Network{Relays: &pb.RelayList{Generation: 1, Sites: new(pb.Sites)}}
 	for id := uint64(1); id <= 3; id++ {
