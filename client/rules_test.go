@@ -80,7 +80,7 @@ func TestKeeperThatHoldsACallToItsLimitIsPassedOverToo(t *testing.T) {
 	})
 }
 
-func TestPausesStayShort(t *testing.T) {
+func TestPausesGrowAndStayShort(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 5)
 		for _, m := range mocks {
@@ -90,7 +90,8 @@ func TestPausesStayShort(t *testing.T) {
 		var last Attempt
 		c, _ := newClient(t, network, mocks, Options{Patience: time.Minute, Observe: func(a Attempt) {
 			pause, outage := a.Start.Sub(last.End), last.End.Sub(start)
-			if last.Keeper != 0 && pause > firstPause+outage*2/3 {
+			const grownAfter, leastGrown = 8 * time.Second, 1200 * time.Millisecond
+			if last.Keeper != 0 && pause > firstPause+outage*2/3 || a.Keeper == last.Keeper && outage > grownAfter && pause < leastGrown {
 				t.Errorf("a pause of %v came %v into the outage", pause, outage)
 			}
 			last = a

@@ -54,10 +54,23 @@ Gone are the races of status calls, the timing of one against another, and both 
 | Every copy takes a token if there is one. | A lossy server drained the bucket with answers that were just too late. A copy from a silent server takes none. |
 | A slow greeting lengthens the rest of the call. | Two starved keepers held a claim for 6 s, against a limit of 5. It now counts only while its copy is held back. |
 | A stay ends with a move. | After an election a client dialled a second server though its own served again, and so sometimes held three connections. It asks once more first. |
-| An upload gets the delay for each KiB, as in version 6. | 300 ms away that is 2 s a KiB. On bad day 106 a relay that dropped posts held an opening for 29 s, and the claim was abandoned. It is now 250 ms, within half of the time left, unless a greeting shows a full link. |
-| Any silent server may be left for a new connection. | Relays at five times their capacity answer a ping after 2 s. 4,000 hosts then made 9.3 connections each, and 9.7 calls for the status, and 22 s of work took 45. A client with streams now keeps to its paths for a while, and greets by a ping. |
+| An upload gets the delay for each KiB, as in version 6. | 300 ms away that is 2 s a KiB. On bad day 106 a relay that dropped posts held an opening for 29 s, and the claim was abandoned. It is now 250 ms a KiB, within half of the time left, unless a greeting shows a full link. |
+| Any silent server may be left for a new connection. | Relays at five times their capacity answer a ping after 2 s. 4,000 hosts then made 9.3 connections each, and 9.7 calls for the status, and 22 s of work took 45. A client with streams now keeps to its paths for a while, and greets by a ping. [That was not enough](#starved-relays). |
 | A failure is stale if it came before the last move. | In virtual time both can have one instant. Two calls then moved their client to and fro for ever, and a bad day hung. Moves are counted. |
 | A stream goes by bytes alone. | An export stayed 12 s at a relay that said it was not ready. Its ping is a call for the status, and that answer counts. |
+
+## Starved relays
+
+`bench/crowd/crowd.py --hosts 4000 --relays 4 --work 20 --validation 40 --slow relay --by 7` leaves relays about a fifth of what they need from the seal on. All runs were on a machine with a load of 100 to 150, one each unless listed, so only counts mean anything. A host needs three connections.
+
+| build | sends of an opening | calls for the status | connections a host |
+| --- | --- | --- | --- |
+| the first | 1.26 | 9.7 | 9.3 |
+| **late calls keep to their paths, and greet by a ping** | 1.37 | 0.5 | 7.7, 9.4 |
+| and a path that shows life is replaced once in 24 s; redials wait twice as long | 1.40 | 0.9 | 8.1, 7.3 |
+| and a dial that was accepted counts as life | 1.27 | 0.8 | 8.7 |
+
+Posts keep within the goal, and **connections still feed the overload.** Counted by cause, most dials were for streams: a new one gets 5 s for its handshake and the clocks, fails, and has its path replaced. Pacing that showed no gain through the noise, so it is only in `experiments/paced-paths`. It should be tried on an idle machine.
 
 ## Two known issues
 
@@ -69,10 +82,10 @@ Gone are the races of status calls, the timing of one against another, and both 
 
 | test | now |
 | --- | --- |
-| The hedge's own | the property tests |
+| The hedge's own | the property tests. That of an upload's progress is ported. |
 | An answer that lies unread, news that lay unread, and a process that was stopped | `TestACallThatRunsLateBlamesNoServerUntilItKeepsTimeAgain`. A process that keeps time while its reads starve is no longer covered, and sends a copy. |
 | Standbys' polls, and that they do not pile up | Hosts have no such polls. `paths_test.go` has the closing claim, notes and the replacement of a path, with the same limit of no wait. |
-| `TestPausesStayShortAndEndWithAMove` | The bound on pauses stays. That a long pause outlasts a stay has no meaning, since a stay now ends by its own timer. |
+| `TestPausesStayShortAndEndWithAMove` | Both bounds on pauses stay, the lower one for each server. A move need not follow a whole pause, since a stay ends by its own timer. |
 | `TestPollsLeaveARelayWithTheirClientAlone` | the same, with real polls |
 | The rig's advice on relays | It counts two connections a host at any size. |
 

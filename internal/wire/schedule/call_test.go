@@ -250,3 +250,23 @@ func TestTwoCallsDoNotMoveTheirClientToAndFro(t *testing.T) {
 		t.Errorf("the client moved %d times", moves)
 	}
 }
+
+// On a full link each packet takes about a round trip, which the copy's own greeting shows.
+func TestAnUploadThatMakesProgressIsNeitherDoubledNorCut(t *testing.T) {
+	const bytes, packet = 22 << 10, 1400
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		trip := time.Duration(50+random.IntN(4000)) * time.Millisecond
+		// Pings wait behind the upload, so only its packets bring signs of life.
+		c := newCaller(newWorld(), Terms{Hosts: 60, Bytes: bytes, Queue: Limit}, new(Memory), &server{frozen: true}, promptServer(trip))
+		home, at := c.links[0], time.Duration(0)
+		for range bytes / packet {
+			at += time.Duration(random.Float64() * 2.9 * float64(trip))
+			c.after(at, func() { home.HeardAt = c.now })
+		}
+		c.tell(Event[int]{})
+		if c.play(at); c.steps(Send) != 1 || slices.ContainsFunc(c.log, func(l logged) bool { return l.do == Drop && l.server == 0 }) {
+			t.Fatalf("seed %d, with a round trip of %v:%v", seed, trip, c.log)
+		}
+	}
+}

@@ -113,8 +113,8 @@ func (c *Call[S]) leaveHome() (Step[S], bool) {
 	switch {
 	case v.failure == Refused && !isWarm && !c.reached(c.stayUntil(v)):
 		return Step[S]{}, false
-	case v.failure == Refused && !isWarm && v.failedAt.Before(c.stayUntil(v)) && !c.now.Before(v.askedUntil):
-		v.restUntil = c.now // asking once more costs less than a handshake
+	case v.failure == Refused && !isWarm && v.failedAt.Equal(v.failingSince) && v.failedAt.Before(c.stayUntil(v)) && !c.now.Before(v.askedUntil):
+		v.restUntil = c.now // asking a second time costs less than a handshake
 		return Step[S]{}, false
 	case v.failure != Overloaded:
 	case isWarm && v.failedAt.Equal(c.now) && v.restUntil.Sub(v.failedAt) < LongestPause && c.memory.Budget.Take(c.now):

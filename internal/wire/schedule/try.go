@@ -118,7 +118,7 @@ func (c *Call[S]) silentAt(t *try[S]) time.Time {
 	case t.stage != sent:
 		return t.lastSign().Add(quiet + 2*t.alive()) // a server says at doubling gaps that a handshake is in its queue
 	case t.owesPing():
-		return t.pingedAt.Add(quiet/2 + min(t.alive()/2, LongestQuiet/2))
+		return latest(t.pingedAt.Add(min(t.alive()/2, LongestQuiet/2)), c.pingAt(t)).Add(quiet / 2)
 	}
 	return c.pingAt(t).Add(quiet / 2)
 }
@@ -127,9 +127,10 @@ func (c *Call[S]) silentAt(t *try[S]) time.Time {
 func (c *Call[S]) overdueAt(t *try[S]) time.Time {
 	segments, queue := time.Duration(c.Bytes/Segment), c.Queue
 	// A few bytes may belong to any call. They count only for one that may be in a crowd's queue, or in an upload.
-	if t.stage == sent && !t.BulkAt.After(t.dueAt) {
-		queue = c.crowdQueue() + segments*LeastDelay
+	if t.stage == sent && segments == 0 && !t.BulkAt.After(t.dueAt) {
+		queue = c.crowdQueue()
 	}
+	queue += segments * LeastDelay
 	if c.Left > 0 {
 		queue = min(queue, max(c.Left/2, LongestQuiet))
 	}
