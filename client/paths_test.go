@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -249,5 +250,23 @@ func TestACrowdWhosePathsAreAllSlowDialsNoFurtherRelay(t *testing.T) {
 		if dials, posts := total(relays, dialsOf), total(relays, claimsOf)-1; dials != 2 || posts != 2 {
 			t.Errorf("two posts were sent %d times, after %d dials", posts, dials)
 		}
+	})
+}
+
+// journal/one-scheduler.md has what this costs real relays.
+func TestKnownIssueHostsOfStarvedRelaysDialThemInTurn(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := clientOfRelays(t, 6)
+		for _, m := range relays {
+			m.news = &newsServer{keepers: relays, start: time.Now()}
+			m.delay.Store(int64(10 * time.Second))
+		}
+		sealIn(c, time.Hour, 12_000)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for range c.Bulletins(ctx) { //nolint:revive // only the dials matter
+		}
+		dials := total(relays, dialsOf)
+		knownbug.Want(t, dials <= 2*2, "for two paths it made %d dials in a minute", dials)
 	})
 }
