@@ -32,6 +32,7 @@ type newsServer struct {
 	forges, replays bool
 	// silentFrom is when it sends no more, if that is set.
 	silentFrom time.Duration
+	hosts      uint32
 }
 
 func (s *newsServer) bulletinAt(at time.Duration) *pb.StreamBulletinsResponse {
@@ -41,7 +42,7 @@ func (s *newsServer) bulletinAt(at time.Duration) *pb.StreamBulletinsResponse {
 	if s.forges {
 		e.Revision, b.Index, signers = 1<<40, 1<<40, []*mock{signers[0], signers[0]}
 	}
-	news, _ := proto.Marshal(&pb.News{Epoch: e})
+	news, _ := proto.Marshal(&pb.News{Epoch: e, Hosts: s.hosts})
 	hash := sha256.Sum256(news)
 	b.NewsHash = hash[:]
 	for _, k := range signers {

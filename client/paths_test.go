@@ -57,37 +57,66 @@ func TestARelayThatHangsHoldsNoClosingClaimBack(t *testing.T) {
 }
 
 func TestANoteGoesOnceByEachPathAndWaitsForNoneThatHangs(t *testing.T) {
-	for hung := range 2 {
-		t.Run(fmt.Sprint(hung), func(t *testing.T) {
-			virtual(t, func(t *testing.T) {
-				c, relays := hostOfRelays(t, 12_000)
-				relays[hung].paused.Store(true)
-				start := time.Now()
-				must[*pb.PostNoteResponse](t)(c.PostNote(t.Context(), new(pb.PostNoteRequest)))
-				took := time.Since(start)
-				time.Sleep(time.Minute)
-				notes := total(relays, func(m *mock) *atomic.Int32 { return &m.notes })
-				if dials := total(relays, dialsOf); took != 0 || notes != 1 || dials != 2 {
-					t.Errorf("it took %v, and the relays got %d notes, after %d dials", took, notes, dials)
-				}
+	for hosts, paths := range map[int]int32{25: 3, 12_000: 2} {
+		for hung := range 2 {
+			t.Run(fmt.Sprint(hosts, hung), func(t *testing.T) {
+				virtual(t, func(t *testing.T) {
+					c, relays := hostOfRelays(t, hosts)
+					relays[hung].paused.Store(true)
+					start := time.Now()
+					must[*pb.PostNoteResponse](t)(c.PostNote(t.Context(), new(pb.PostNoteRequest)))
+					took := time.Since(start)
+					time.Sleep(time.Minute)
+					notes := total(relays, func(m *mock) *atomic.Int32 { return &m.notes })
+					if dials := total(relays, dialsOf); took != 0 || notes != paths-1 || dials != paths {
+						t.Errorf("it took %v, and the relays got %d notes, after %d dials", took, notes, dials)
+					}
+				})
 			})
-		})
+		}
+	}
+}
+
+// followNews keeps a client's streams open for some time.
+func followNews(t *testing.T, c *Client, length time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), length)
+	defer cancel()
+	for _, err := range c.Bulletins(ctx) {
+		if err != nil && ctx.Err() == nil {
+			t.Error(err)
+		}
 	}
 }
 
 func TestASecondPathThatFailsIsReplaced(t *testing.T) {
-	virtual(t, func(t *testing.T) {
-		c, relays := hostOfRelays(t, 12_000)
-		paths, changed := c.paths()
-		relays[1].stop()
-		c.route.fault(paths[1])
-		<-changed
-		connectPaths(t, c)
-		relays[0].paused.Store(true)
-		if took := timeClosingClaim(t, c); took != 0 {
-			t.Errorf("the claim took %v", took)
+	kill := func(m *mock) {
+		m.stop()
+		m.cut.Store(true) // a mock's connections of frames outlive it
+	}
+	for name, fail := range map[string]func(*mock){"killed": kill, "frozen": func(m *mock) { m.cut.Store(true) }} {
+		for _, hosts := range []uint32{25, 12_000} {
+			t.Run(fmt.Sprint(name, " ", hosts), func(t *testing.T) {
+				virtual(t, func(t *testing.T) {
+					network, mocks := startRelays(t, 4)
+					c, _ := newClient(t, network, mocks, Options{})
+					for _, m := range mocks {
+						m.news = &newsServer{keepers: mocks, start: time.Now(), hosts: hosts}
+					}
+					go followNews(t, c, 2*time.Minute)
+					time.Sleep(time.Second)
+					paths, _ := c.paths()
+					fail(mocks[paths[1].id-1])
+					time.Sleep(50 * time.Second)
+					for _, e := range paths {
+						mocks[e.id-1].paused.Store(true)
+					}
+					if took := timeClosingClaim(t, c); took != 0 {
+						t.Errorf("the claim took %v", took)
+					}
+				})
+			})
 		}
-	})
+	}
 }
 
 func TestAHomeThatWasBeatenStaysAPath(t *testing.T) {
@@ -120,13 +149,15 @@ func TestAClosingClaimDialsNoSecondPath(t *testing.T) {
 func TestAFalseAcknowledgementStopsNoCopyOfAClosingClaim(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		c, relays := hostOfRelays(t, 100)
-		relays[1].delay.Store(int64(50 * time.Millisecond))
+		for _, sound := range relays[1:] {
+			sound.delay.Store(int64(50 * time.Millisecond))
+		}
 		ctx, cancel := context.WithCancel(t.Context())
 		must[*pb.PostClaimResponse](t)(c.PostClaim(ctx, &pb.PostClaimRequest{Closing: true}))
 		cancel()
 		time.Sleep(time.Second)
-		if copies := relays[1].claims.Load(); copies != 1 {
-			t.Errorf("the second path got %d copies", copies)
+		if copies := total(relays[1:], claimsOf); copies != 2 {
+			t.Errorf("the other paths got %d copies", copies)
 		}
 	})
 }
@@ -262,10 +293,7 @@ func TestKnownIssueHostsOfStarvedRelaysDialThemInTurn(t *testing.T) {
 			m.delay.Store(int64(10 * time.Second))
 		}
 		sealIn(c, time.Hour, 12_000)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		for range c.Bulletins(ctx) { //nolint:revive // only the dials matter
-		}
+		followNews(t, c, time.Minute)
 		dials := total(relays, dialsOf)
 		knownbug.Want(t, dials <= 2*2, "for two paths it made %d dials in a minute", dials)
 	})

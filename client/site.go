@@ -25,7 +25,9 @@ func (m *members) place() {
 		return protocol.SiteOfKeeper(m.sites, e.id)
 	}
 	ring := slices.Clone(m.endpoints)
-	slices.SortFunc(ring, func(a, b *endpoint) int { return cmp.Or(cmp.Compare(siteOf(a), siteOf(b)), cmp.Compare(a.address, b.address)) })
+	slices.SortFunc(ring, func(a, b *endpoint) int {
+		return cmp.Or(cmp.Compare(siteOf(a), siteOf(b)), cmp.Compare(a.address, b.address))
+	})
 	sizes := map[string]int{}
 	m.placed = placement{at: map[*endpoint]int{}}
 	for at, e := range ring {
