@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,8 +32,10 @@ const (
 	// A running record has an entry every 5 s. A stream whose newest bulletin is older than staleAfter, when its beat is due, is left.
 	staleAfter = 10 * time.Second
 	// The keepers' clocks are read again after one and a half to two times clocksLife. An answer that takes over clocksLimit is no reading.
-	clocksLife, clocksLimit = 20 * time.Minute, 5 * time.Second
-	// A reading that is at most clockSlack slower than the last counts as equally quick.
+	clocksLife, clocksLimit = 30 * time.Minute, 5 * time.Second
+	// They are also read half to all of longestBeforeSeal before the seal, or of one part in workParts of the phase if that is less.
+	longestBeforeSeal, workParts = 12 * time.Second, 5
+	// A host is told of a reading that moves the clock by over clockSlack.
 	clockSlack       = 20 * time.Millisecond
 	maxBulletinBytes = 1 << 20
 )
@@ -89,12 +93,16 @@ type subscription struct {
 	onServed wake.Signal
 	// failures counts the tries at a stream that have ended.
 	failures atomic.Int64
+	// corrections counts the readings that have moved the clock.
+	corrections atomic.Int64
 
 	mu     sync.Mutex
 	newest Bulletin
 	// clock is to be read again at renewAt.
 	clock   clockReading
 	renewAt time.Time
+	// beforeSeal reads it once more in a work phase.
+	beforeSeal *time.Timer
 	// early is one keeper's news of a challenge that newest lacks, until the host takes them.
 	early *pb.News
 	// alive has the revision of each stream that has brought a current bulletin, and has not ended.
@@ -155,17 +163,41 @@ type clockReading struct {
 
 func (r clockReading) now() int64 { return r.Now + time.Since(r.at).Milliseconds() }
 
-// noteClock keeps the quicker of two readings, since a server can falsify one by as long as it delays it.
-// It drops the earlier one once the next rules that out, as after the machine has slept.
+// noteClock takes in a reading. A server can falsify one by as long as it delays it, so
+// the clock moves only as far as it must if all the time by which this one was slower was such a delay.
 func (s *subscription) noteClock(next clockReading) {
+	defer s.onChange.Fire()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	revision := max(s.clock.Revision, next.Revision)
-	apart := time.Duration(next.now()-s.clock.now()) * time.Millisecond
-	if s.clock.at.IsZero() || next.took <= s.clock.took+clockSlack || apart.Abs() > next.took+s.clock.took {
-		s.clock = next
+	if was := s.clock; !was.at.IsZero() {
+		doubtMs, wasMs := max(next.took-was.took, 0).Milliseconds(), was.now()
+		next.Now = min(max(wasMs, next.Now-doubtMs), next.Now+doubtMs)
+		next.took, next.Revision = min(next.took, was.took), max(next.Revision, was.Revision)
+		if max(next.Now-wasMs, wasMs-next.Now) > clockSlack.Milliseconds() {
+			s.corrections.Add(1)
+		}
 	}
-	s.clock.Revision, s.renewAt = revision, time.Now().Add(clocksLife+retry.Jitter(clocksLife))
+	s.clock, s.renewAt = next, time.Now().Add(clocksLife+retry.Jitter(clocksLife))
+}
+
+// planReading has the clocks read shortly before a host's last raises, since record time may have been stepped or slewed. The caller holds the lock.
+func (s *subscription) planReading(e *pb.Epoch, now int64) {
+	if s.beforeSeal != nil {
+		s.beforeSeal.Stop()
+	}
+	longest := min(longestBeforeSeal, time.Duration(e.GetParams().GetWorkMs()/workParts)*time.Millisecond)
+	left := time.Duration(e.GetSealAt()-now)*time.Millisecond - retry.Jitter(longest)
+	if e.GetPhase() != pb.Phase_PHASE_WORK || left < 0 {
+		return
+	}
+	s.beforeSeal = time.AfterFunc(left, func() {
+		s.mu.Lock()
+		streams := slices.Collect(maps.Keys(s.alive))
+		s.mu.Unlock()
+		if len(streams) > 0 {
+			_ = streams[rand.N(len(streams))].readClocks() // the last reading then stands
+		}
+	})
 }
 
 // isClockDue reports whether the caller is to read the keepers' clocks again.
@@ -224,6 +256,9 @@ func (s *subscription) offer(from *bulletinStream, b *pb.Bulletin, news *pb.News
 	s.alive[from] = e.GetRevision()
 	if b.GetIndex() <= s.newest.Index {
 		return age
+	}
+	if e.GetRevision() > s.newest.News.GetEpoch().GetRevision() {
+		s.planReading(e, now)
 	}
 	// Servers do not push the revision that a challenge follows at once.
 	if e.GetRevision() > s.newest.News.GetEpoch().GetRevision() && e.GetPhase() != pb.Phase_PHASE_CHALLENGE {

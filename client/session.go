@@ -26,7 +26,8 @@ type HostSession struct {
 	host []byte
 	news *subscription
 	// known is the last answer to Watch that two keepers have given.
-	known atomic.Pointer[pb.WatchResponse]
+	known   atomic.Pointer[pb.WatchResponse]
+	knownAt atomic.Pointer[time.Time]
 	// unconfirmed is set while the host has had one keeper's word of a later challenge.
 	unconfirmed atomic.Bool
 	// briefedBy gave the last briefs. If it is also doubted, the next come from another keeper.

@@ -31,12 +31,13 @@ func (s *HostSession) Watch(ctx context.Context, r *pb.WatchRequest) (answer *pb
 func (s *HostSession) await(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	end := time.Now().Add(heldFor(r.GetWaitMs()))
 	var early *pb.News
+	corrections := s.news.corrections.Load()
 	isNews := func(b Bulletin) bool {
 		early = s.news.swapEarly(nil)
 		if !beginsWork(b.News.GetEpoch(), early.GetEpoch()) {
 			early = nil
 		}
-		return early != nil || b.News.GetEpoch().GetRevision() > r.GetAfterRevision()
+		return early != nil || b.News.GetEpoch().GetRevision() > r.GetAfterRevision() || s.news.corrections.Load() != corrections
 	}
 	if s.unconfirmed.Load() {
 		end, isNews = time.Now().Add(catchUpWait), func(b Bulletin) bool { return b.News.GetEpoch().GetPhase() == pb.Phase_PHASE_WORK }
@@ -79,6 +80,11 @@ func (s *HostSession) poll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 			told = proto.CloneOf(told)
 			told.Epoch.Revision = 0
 			return told, nil
+		}
+		// Neither path has had news for the whole wait. Only the last raises need the time anew.
+		known, waited := s.known.Load(), time.Since(start) >= heldFor(r.GetWaitMs())
+		if e := known.GetEpoch(); waited && told.GetEpoch().GetRevision() == e.GetRevision() && known.GetNow() != 0 && e.GetPhase() != pb.Phase_PHASE_WORK {
+			return &pb.WatchResponse{Epoch: e, Hosts: known.GetHosts(), Now: known.GetNow() + time.Since(*s.knownAt.Load()).Milliseconds()}, nil
 		}
 	}
 	// If the word was false, the keepers hold the request for the rest of its wait.
@@ -136,6 +142,7 @@ func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.Wa
 	if err != nil {
 		return nil, err
 	}
+	s.knownAt.Store(new(time.Now()))
 	s.known.Store(agreed)
 	s.unconfirmed.Store(false)
 	s.news.idle.Store(protocol.RulesOf(agreed.GetEpoch()) < protocol.Version7)

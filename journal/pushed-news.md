@@ -43,6 +43,8 @@ Polls use the same step. Under rules 6 the first word of a challenge starts the 
 - **Streams began once a look-up had shown rules 7.** A host that started just before the challenge was deaf for two round trips, and lost 0.5%. Trusting the first answer made that 1.5%. Streams now open beside the first look-up.
 - **Two paths are enough.** Two relays that freeze together cost 0.29%, and version 6 bore that in small networks. They keep a third.
 - **A stream that fails has its server replaced.** In an outage all hosts would dial all servers. Now one is replaced only if another stream works, or if it fails without saying why.
+- **One reading of the clocks lasts half an hour.** A model tester stepped the keepers' clocks back by 4 s, and hosts lost 7% in every epoch until their next reading. Each poll had been a reading too. Hosts now read the clocks 6 to 12 s before each seal.
+- **With no stated sites, any two servers will do.** Then a third of nine relays could hold all of a host's paths, which cost 3% when they froze. Paths now lie far apart in the order of addresses.
 - **Notes make a stalled log harmless.** On one bad day a majority and the last relay were cut off 0.7 s before the seal. Keepers notice that only after a second, so they reported service up to the seal, and hosts lost their last note: 0.44%. Under rules 6 the waiting posts had moved the seal. A keeper that loses its quorum before its notes are logged now takes that service back.
 
 ## Messages
@@ -54,14 +56,15 @@ Polls use the same step. Under rules 6 the first word of a challenge starts the 
 | claims and notes | 7 | 3 and 2 |
 | the opening, briefs and ballot | 4 | 3 |
 | polls and look-ups | 31, and 8 probes | 2 |
+| the keepers' clocks | in each poll | 1 |
 | copies | included | 4, or 6 with three paths |
-| the keepers' clocks | | one in 30 to 40 minutes |
 
-**That is 10, and the goal was 8.** Eight are what a host has to deliver. We could have dropped the look-up after the settlement, which keeps the account's metrics and alerts true. And we could have dropped the post at 75%, which is what a host keeps if its link fails in the last seconds. Neither falls in a busy second, so we kept both.
+**That is 11, and the goal was 8.** Eight are what a host has to deliver. We could have dropped the look-up after the settlement, which keeps the account's metrics and alerts true. And we could have dropped the post at 75%, which is what a host keeps if its link fails in the last seconds. Neither falls in a busy second, so we kept both.
 
 ## What it costs
 
 - A credit, a lease or a new payout address can take an epoch to show in a well-funded host's metrics.
 - No host tells its operator which keeper has lied.
+- Under rules 6 a host is deaf for a round trip between two polls, once in 25 s. Version 6 overlapped them. By arithmetic that costs a host 300 ms away 0.012% of a minute's work.
 - Under rules 6, news other than the challenge come one or two round trips later than they did.
 - The walk of every false field now runs the real client against five mock keepers, pushed and polled, and takes about three times the CPU.

@@ -58,6 +58,7 @@ func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
 	afterTheSeed := func(m proto.Message) bool { return sealed(m.(*pb.WatchResponse).GetEpoch()) }
 	either := []lieTarget{
 		{new(pb.WatchResponse), "always", always},
+		{new(pb.WatchResponse), "after the seed", afterTheSeed},
 		{new(pb.PostClaimResponse), "always", always},
 		{new(pb.PostOpeningResponse), "always", always},
 		{new(pb.GetBriefsResponse), "always", always},
@@ -67,12 +68,13 @@ func TestNoFalseFieldCostsAHostItsPay(t *testing.T) {
 	t.Run("pushed", func(t *testing.T) {
 		tellEveryLie(t, false, append(slices.Clip(either),
 			lieTarget{new(pb.StreamBulletinsResponse), "always", always},
+			lieTarget{new(pb.StreamBulletinsResponse), midWork, always},
+			lieTarget{new(pb.ReadClocksResponse), midWork, always},
 			lieTarget{new(pb.ReadClocksResponse), "always", always},
 		))
 	})
 	t.Run("polled", func(t *testing.T) {
 		tellEveryLie(t, true, append(slices.Clip(either),
-			lieTarget{new(pb.WatchResponse), "after the seed", afterTheSeed},
 			lieTarget{new(pb.WatchResponse), midWork, func(m proto.Message) bool { return working(m.(*pb.WatchResponse).GetEpoch()) }},
 		))
 	})

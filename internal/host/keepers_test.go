@@ -325,7 +325,7 @@ func (k *oneKeeper) StreamBulletins(ctx context.Context, r *pb.StreamBulletinsRe
 		}
 		revision = now.GetEpoch().GetRevision()
 		message, err := tell(k, r, func() (*pb.StreamBulletinsResponse, error) {
-			news, err := proto.Marshal(&pb.News{Epoch: now.GetEpoch(), CheckpointHash: now.GetCheckpointHash()})
+			news, err := proto.Marshal(&pb.News{Epoch: now.GetEpoch(), Hosts: uint32(len(n.net.Hosts)), CheckpointHash: now.GetCheckpointHash()})
 			hash := sha256.Sum256(news)
 			b := &pb.Bulletin{Index: uint64(now.GetNow()) + revision, Stamp: now.GetNow(), NewsHash: hash[:]}
 			return &pb.StreamBulletinsResponse{Bulletin: n.sign(b), News: news}, err

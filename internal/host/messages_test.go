@@ -6,9 +6,12 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -46,10 +49,51 @@ func TestInACalmEpochAHostSendsFewMessages(t *testing.T) {
 		h.log.wantCalm(t)
 		mu.Lock()
 		defer mu.Unlock()
-		delete(messages, "ReadClocks") // the streams' upkeep: one in 30 to 40 minutes
-		want := map[string]int{"PostClaim": 3, "PostNote": 2, "PostOpening": 1, "GetBriefs": 1, "PostBallot": 1, "Watch": 2}
+		want := map[string]int{"PostClaim": 3, "PostNote": 2, "PostOpening": 1, "GetBriefs": 1, "PostBallot": 1, "Watch": 2, "ReadClocks": 1}
 		if !maps.Equal(messages, want) || copies > 6 {
 			t.Errorf("it sent %v, and %d copies", messages, copies)
 		}
 	})
+}
+
+func TestAPollingHostThatAwaitsAChallengeSendsOnePollAWaitByEachPath(t *testing.T) {
+	testmode.Full(t)
+	synctest.Test(t, func(t *testing.T) {
+		const waits, paths = 20, 2
+		r := heldRecord(t, ledgertest.Config{Weights: equalWeights(1)})
+		keepers := newFiveKeepers(r, true)
+		r.start(0, honest, keepers.install)
+		time.Sleep(time.Second)
+		before := keepers.calls()
+		time.Sleep(waits * millis(longestWaitMs))
+		if calls := keepers.calls() - before; calls > waits*paths {
+			t.Errorf("it made %d calls in %d waits", calls, waits)
+		}
+	})
+}
+
+func TestAPollingHostAsksFewKeepersSeldom(t *testing.T) {
+	testmode.Full(t)
+	synctest.Test(t, func(t *testing.T) {
+		// Version 6 made 27, and sent most polls to two more servers.
+		const epochs, mostCallsAnEpoch = 3, 40
+		r := newRecord(t, equalWeights(2)...)
+		keepers := newFiveKeepers(r, true)
+		h := r.start(0, honest, keepers.install)
+		r.start(1, honest)
+		for range epochs {
+			r.wantPaid(r.settle(), 0, testScore)
+		}
+		h.log.wantCalm(t)
+		if calls := keepers.calls(); calls > epochs*mostCallsAnEpoch {
+			t.Errorf("it made %d calls in %d epochs", calls, epochs)
+		}
+	})
+}
+
+func (n *fiveKeepers) calls() (sum int32) {
+	for _, k := range n.all {
+		sum += k.calls.Load()
+	}
+	return sum
 }

@@ -162,11 +162,10 @@ func (h *Host) checkAnswer(response *pb.WatchResponse) error {
 	return nil
 }
 
-// earliestMaking returns when an answer can first have been made. One with no news has been held for the whole wait.
+// earliestMaking returns when an answer can first have been made. One with no news has been held for the whole wait, or has come early to set the clock.
 func earliestMaking(r *pb.WatchRequest, answer *pb.WatchResponse, askedAt time.Time) time.Time {
-	held := askedAt.Add(millis(r.GetWaitMs()))
-	if answer.GetEpoch().GetRevision() == r.GetAfterRevision() && !held.After(time.Now()) {
-		return held
+	if answer.GetEpoch().GetRevision() != r.GetAfterRevision() {
+		return askedAt
 	}
-	return askedAt
+	return askedAt.Add(min(millis(r.GetWaitMs()), time.Since(askedAt)))
 }

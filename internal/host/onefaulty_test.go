@@ -249,3 +249,18 @@ func TestOneFaultyKeeperSetsNoHostsClockAfterATruthfulStart(t *testing.T) {
 		r.wantClockOf(h)
 	})
 }
+
+func TestAHostFollowsAStepOfRecordTimeBeforeItsLastRaises(t *testing.T) {
+	testmode.Full(t)
+	for _, stepMs := range []int64{-4000, -300, 900} {
+		bothWays(t, func(t *testing.T, polled bool) {
+			r := newRecord(t, testScore)
+			h := r.start(0, honest, newFiveKeepers(r, polled).install)
+			e := r.until(working)
+			r.sleepUntil(e.GetWorkAt() + 10_000)
+			r.write(func() { r.clock.readAt = r.clock.readAt.Add(-millis(stepMs)) })
+			r.sleepUntil(e.GetSealAt() - 3000)
+			r.wantClockOf(h)
+		})
+	}
+}

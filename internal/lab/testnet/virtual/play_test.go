@@ -197,14 +197,17 @@ func TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork(t *testing.T) {
 func TestALeaderThatLosesPacketsAtTheChallengeCostsNoPay(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	const runsAlone = 4
+	const runsAlone = 39
 	s := scenario.GenerateBadDay(56)
 	play(t, s)
 	loss := s.Faults[slices.IndexFunc(s.Faults, func(f scenario.Fault) bool { return f.Action == scenario.Loss })]
 	loss.Epoch = 1
 	s.Epochs, s.Faults = 1, []scenario.Fault{loss}
-	for range runsAlone {
-		play(t, s)
+	for run := range runsAlone {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			t.Parallel()
+			play(t, s)
+		})
 	}
 }
 
