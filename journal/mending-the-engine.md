@@ -48,8 +48,8 @@ The keepers' simulation found two. A post that was in an uncommitted block count
 ## Liars on real processes
 
 The faulty build lays one file over the engine (`internal/lab/testnet/planted/testdata/liar.go`). Six keepers carry 110 hosts, and the checkers judge the clients' record and a payout.
-Its 14 runs replace Raft's 14. New are a twin, which is a second engine with the same key and run; a leader that signs and votes for two chains; junk with flipped bits; and a slow leader.
-Forging, false acknowledgements and false snapshots are no longer played in a leader too, since leading gives no say in them. Raft's 33 planted guards are gone, and the simulation has the engine's.
+Its 17 runs replace Raft's 14, and six of them have five keepers. New are a twin, which is a second engine with the same key and run; a leader that signs and votes for two chains; junk with flipped bits; and a slow leader.
+Raft's 33 planted guards are gone, and the simulation has the engine's.
 
 **A leader that delays every batch by 1.8 s stays, and costs no pay.** Hosts lost 0.000%, and claims were final after 3.9 s at the median, against 0.3 s.
 Heartbeats wait behind late batches, closing notes count however late they are logged, and the seal moves by up to 3 s for a late challenge.
@@ -74,3 +74,6 @@ Heartbeats then waited 15 s for batches that could reach no majority. The leader
 
 Reading the other fields for the same kind found two more. "I have applied more" made idle keepers lag after 10 s, and now needs a commit to show it. An answer of 16,384 links was charged as a sixteenth of its size.
 The random liar had told most of these lies. But it changes them every few seconds and falls silent at the end, and the simulation asks for commits and reads, not for keepers that serve.
+
+Two more followed. A leader that stamped 0.9 s ahead, which is allowed, ended the work phase that early and cost hosts 2.4 to 3.3% of a phase of 60 s. A keeper's time had followed the last stamp. It now goes by the clocks, unless the stamp is over 1 s past them, and the same run loses 0.1 to 0.2%.
+And the first mend of the ceiling judged a stored beat as of its arrival, by which a count could gain 0.7 s. The keepers' simulation found that, at seed 333.

@@ -86,5 +86,5 @@ Each old name begins with `KnownIssue`. They stay open for networks on Raft.
 - `ReadsLoseNoTimeWithAMinority` allows one inquiry for each other keeper, where Raft asked only a majority. A read that asks all loses no time when some are gone.
 - `FollowersThatGetNoCopyFetchTheEntry` loses the proposer's copies, as Raft's test did. Its first port also lost those that the leader passed on, which are now the way to a majority.
 - `ASuccessorThatMissed...` cuts its keepers off one way. A newcomer that nobody hears is not promoted.
-- `LeadersThatAreAllSlow...` delays batches of 16 KiB, as smaller ones share the beats' lane. The scripts of slow links tell a keeper that bytes are arriving, as the transport does.
+- `LeadersThatAreAllSlow...` delays batches of 16 KiB, as smaller ones share the beats' lane. It no longer wants at least one change of leader. Raft's leader was on the way of every proposal, so a slow one had to be relieved. Here the delay is in reaching a majority, which no leader can help. The scripts of slow links tell a keeper that bytes are arriving, as the transport does.
 - `AKeeperThatCannotKnowTheTime...` hides the others' clocks, and no longer all their messages. `BootstrapRefusesBadMembers` has no reserved ID to refuse.

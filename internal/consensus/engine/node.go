@@ -153,8 +153,12 @@ func (n *Node) timeRecord() recordtime.Record {
 	return recordtime.Record{Voters: n.roster(), Stamp: n.chain.last().Stamp, Term: n.term(), Leader: n.viewLeader(), HeardTerm: n.heardTerm}
 }
 
-// Now is the best estimate of record time, in Unix milliseconds.
-func (n *Node) Now() int64 { return n.time.Now() }
+// Now is the best estimate of record time, in Unix milliseconds. It may be a little before the last stamp: if
+// it followed every stamp that passes the checks, a lying leader could have keepers report the seal early.
+func (n *Node) Now() int64 {
+	now, _ := n.time.Read()
+	return max(now, n.time.Now()-recordtime.StampToleranceMs)
+}
 
 func (n *Node) roster() []uint64 { return n.state.Generation.Roster }
 

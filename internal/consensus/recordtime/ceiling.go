@@ -70,10 +70,9 @@ func (t *Time) learnOutage(monoMs int64) {
 		}
 	}
 	for _, id := range witnesses {
-		p := t.peer(id)
-		if count := (ceiling{p.beat.Count.Ms, p.beatMs}).at(monoMs); count <= t.start.allowance.at(monoMs) {
-			t.ceiling.raise(count, monoMs)
-			t.followCount(id, p.beat, p.beatMs)
+		if b := t.peer(id).beatAt(monoMs); b.Count.Ms <= t.start.allowance.at(monoMs) {
+			t.ceiling.raise(b.Count.Ms, monoMs)
+			t.followCount(id, b, monoMs)
 		}
 	}
 }

@@ -159,6 +159,16 @@ type peer struct {
 	beatMs int64
 }
 
+// beatAt returns the last beat with the count and the age that it would have if it had just come.
+func (p *peer) beatAt(monoMs int64) Beat {
+	b := p.beat
+	b.Count.Ms = ceiling{b.Count.Ms, p.beatMs}.at(monoMs)
+	if b.EchoMs >= 0 {
+		b.EchoMs += monoMs - p.beatMs
+	}
+	return b
+}
+
 func (p *peer) echo(monoMs int64) int64 {
 	if !p.heard {
 		return -1

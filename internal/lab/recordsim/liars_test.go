@@ -253,6 +253,14 @@ func TestALeaderCannotCreepAhead(t *testing.T) {
 	c.want(aheadMs <= recordtime.StampToleranceMs, "record time is %d ms ahead", aheadMs)
 }
 
+func TestAStampThatIsJustBelievedMovesNoKeepersTime(t *testing.T) {
+	c := lying(t, 6)
+	c.lie(withholdsOffers, signsEverything)
+	c.forge(c.ids[1:], c.trueMs()+recordtime.StampToleranceMs*9/10, batch("early"))
+	c.run(20)
+	c.want(c.has(2, "early") && apart(c.at(2).Now(), c.trueMs()) <= 5, "keeper 2 is %d ms ahead", c.at(2).Now()-c.trueMs())
+}
+
 func TestAFollowerCannotMoveRecordTime(t *testing.T) {
 	const aheadMs = 1 << 35
 	c := lying(t, 5)

@@ -31,7 +31,6 @@ import (
 
 const underLoad = `
 seed = 1
-keepers = 6
 swarms = 2
 own_connections = true
 puzzle = { cost = 1 }
@@ -65,6 +64,8 @@ fault = [{ epoch = 2, at = "work+1s", action = "wipe", target = "keeper:5", for 
 type faultyRun struct {
 	fault, scenario string
 	leads           bool
+	// ofFive is set for five keepers in place of six. They bear all but two histories.
+	ofFive bool
 	// shows is in some process's log once the fault has struck.
 	shows string
 	// leavesEvidence is set if the others must name it.
@@ -79,19 +80,21 @@ const (
 	stampsAhead = "its stamps are ahead"
 )
 
-// Only the order of batches and their stamps are the leader's, so the other faults are played in a follower.
 var faultyRuns = []faultyRun{
 	{fault: "forger", scenario: oneEpoch, shows: skipped, leavesEvidence: true},
+	{fault: "forger", scenario: oneEpoch, leads: true, ofFive: true, shows: skipped, leavesEvidence: true},
 	{fault: "censor", scenario: oneEpoch, shows: "held a post"},
 	{fault: "censor", scenario: oneEpoch, leads: true, shows: omits},
-	{fault: "censor", scenario: briefEpoch, leads: true, shows: omits},
-	{fault: "censor", scenario: shortEpoch, leads: true, shows: omits},
+	{fault: "censor", scenario: briefEpoch, leads: true, ofFive: true, shows: omits},
+	{fault: "censor", scenario: shortEpoch, leads: true, ofFive: true, shows: omits},
 	{fault: "slow leader", scenario: oneEpoch, leads: true, shows: "changing the leader"},
 	{fault: "false acknowledger", scenario: oneEpoch, shows: falseAck},
+	{fault: "false acknowledger", scenario: oneEpoch, leads: true, ofFive: true, shows: falseAck},
 	{fault: "false acknowledger", scenario: throughRelays + oneEpoch, shows: falseAck},
-	{fault: "false clock", scenario: oneEpoch, shows: "told a false time"},
+	{fault: "false clock", scenario: oneEpoch, ofFive: true, shows: "told a false time"},
 	{fault: "false clock", scenario: oneEpoch, leads: true, shows: stampsAhead},
 	{fault: "false snapshot", scenario: aLostDisk, shows: "sent a false snapshot"},
+	{fault: "false snapshot", scenario: aLostDisk, leads: true, ofFive: true, shows: "sent a false snapshot"},
 	{fault: "two histories", scenario: oneEpoch, leads: true, shows: twoFaced, leavesEvidence: true},
 	{fault: "twin", scenario: oneEpoch, leads: true, shows: twoFaced, leavesEvidence: true},
 	{fault: "junk", scenario: oneEpoch, shows: "has used up its ration"},
@@ -128,7 +131,11 @@ func TestOneFaultyBuildBreaksNoPromiseAndNoPayout(t *testing.T) {
 
 // play runs the scenario, and then a payout while epochs go on.
 func (f faultyRun) play(t *testing.T, binary string) *report.Report {
-	s, dir := load(t, underLoad+f.scenario), filepath.Join(t.TempDir(), "run")
+	keepers := "keepers = 6"
+	if f.ofFive {
+		keepers = "keepers = 5"
+	}
+	s, dir := load(t, keepers+underLoad+f.scenario), filepath.Join(t.TempDir(), "run")
 	victim := s.Populate().Host(0).Key().Public().(ed25519.PublicKey)
 	ctx, stop := context.WithCancelCause(t.Context())
 	defer stop(nil)
