@@ -4,3 +4,6 @@ package keeper
 func (k *Keeper) KeptUpWith(stamp int64) bool {
 	return !k.health.UpToDate() || k.core.KeptUpWith(stamp)
 }
+
+// ServedUntil is [core.Core.ServedUntil].
+func (k *Keeper) ServedUntil() int64 { return k.core.ServedUntil() }

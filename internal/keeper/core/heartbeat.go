@@ -330,6 +330,9 @@ func (c *Core) KeptUpWith(stamp int64) bool {
 	return now >= stamp && (!wanted || tick > now) && (due <= served || due > now)
 }
 
+// ServedUntil returns the latest record time at which this keeper has served.
+func (c *Core) ServedUntil() int64 { return c.pulse.sawTime.Load() }
+
 func (p *pulse) servedUntil() int64 {
 	if len(p.spans) == 0 {
 		return 0

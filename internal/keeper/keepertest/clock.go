@@ -2,19 +2,14 @@ package keepertest
 
 import (
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-const (
-	// stepMs is well short of the jump that breaks a keeper's service.
-	stepMs = 3500
-	// readingErrorMs is how far a keeper's record time may be from the clock.
-	readingErrorMs = 100
-)
+// stepMs is well short of the jump that breaks a keeper's service.
+const stepMs = 3500
 
 // Advance moves the clock in one step. That is an outage, unless the open epoch is waiting.
 func (c *Cluster) Advance(by time.Duration) { c.wallMs.Add(by.Milliseconds()) }
@@ -45,18 +40,6 @@ func (c *Cluster) catchUp() bool {
 		}
 	}
 	return CatchUp(&c.wallMs, running)
-}
-
-// CatchUp reports whether some keepers have done all that is due by their clock, which a test moves by hand.
-// If not it adds a millisecond, since after an outage they have no service to report until time passes.
-func CatchUp(wallMs *atomic.Int64, keepers []*keeper.Keeper) bool {
-	for _, k := range keepers {
-		if !k.KeptUpWith(wallMs.Load() - readingErrorMs) {
-			wallMs.Add(1)
-			return false
-		}
-	}
-	return true
 }
 
 // RunTo moves the clock, with no outage, until an epoch has reached a phase.

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,7 +58,7 @@ type Cluster struct {
 
 	t       testing.TB
 	options Options
-	wallMs  atomic.Int64
+	wallMs  Clock
 	members map[uint64]*member
 }
 

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,11 +30,10 @@ const (
 	patience = 3 * time.Minute
 	// stepMs is short of the jump that counts as an outage, with the fixtures' windows.
 	stepMs = 600
-	// lookGap is the least time between looks at the keepers. After looksBeforeRunning at which they have not kept up, the clock runs on.
-	lookGap            = 10 * time.Millisecond
-	looksBeforeRunning = 300
-	// looksOfRunning covers the 5 s by which record time can stand ahead of the clocks. It hides no longer stall.
-	looksOfRunning = 700
+	// lookGap is the least time between looks at the keepers.
+	lookGap = 10 * time.Millisecond
+	// looksAStep is how often a step looks whether they have kept up. That asks them nothing, while a status can take a second.
+	looksAStep = 50
 	// lastKeeper is the highest ID in any fixture.
 	lastKeeper = 7
 )
@@ -51,10 +49,8 @@ type network struct {
 	t       *testing.T
 	layout  setup.Layout
 	client  *client.Client
-	wallMs  atomic.Int64
+	wallMs  keepertest.Clock
 	keepers []*keeper.Keeper
-	// behind counts the looks in a row at which the keepers had not kept up with the clock.
-	behind int
 
 	ctx     context.Context
 	cancel  func()
@@ -206,20 +202,23 @@ func (n *network) settle(number uint64) {
 
 // step moves the clock on, if the keepers have kept up with it and a status still shows their phase.
 func (n *network) step(s *pb.GetStatusResponse) {
-	if !keepertest.CatchUp(&n.wallMs, n.keepers) {
-		// If the machine pauses, record time can get seconds ahead of this clock, and keepers then wait for the clock.
-		// At CatchUp's millisecond a look that takes minutes, so it then runs as fast as a real one at most.
-		n.behind++
-		if n.behind > looksBeforeRunning && n.behind <= looksBeforeRunning+looksOfRunning {
-			n.wallMs.Add(lookGap.Milliseconds() - 1)
-		}
+	if !n.catchUp() {
 		return
 	}
-	n.behind = 0
 	now, err := n.client.GetEpoch(n.ctx, new(pb.GetEpochRequest))
 	if err == nil && now.GetEpoch().GetPhase() == s.GetEpoch().GetPhase() {
 		n.wallMs.Add(stepMs)
 	}
+}
+
+func (n *network) catchUp() bool {
+	for range looksAStep {
+		if keepertest.CatchUp(&n.wallMs, n.keepers) {
+			return true
+		}
+		time.Sleep(lookGap)
+	}
+	return false
 }
 
 func (n *network) waitsForTime(e *pb.Epoch) bool {

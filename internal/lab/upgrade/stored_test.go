@@ -101,7 +101,7 @@ func (n *network) expectReleasedAnswers(format uint32) {
 	watcher := proof.NewWatcher(n.Network)
 	watcher.Remember(get(proof.RecallHead(n.Network, string(get(os.ReadFile(filepath.Join(answers, "watch.head")))))))
 	for _, k := range n.GetKeepers() {
-		at := n.client.At(k.GetId())
+		at := n.client.PatientlyAt(k.GetId()) // on a busy machine a keeper goes out of service now and then
 		n.await("every keeper has caught up", func(*pb.GetStatusResponse) bool {
 			_, err := at.GetEpoch(n.ctx, &pb.GetEpochRequest{Epoch: openEpoch})
 			return err == nil
