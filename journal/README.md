@@ -12,6 +12,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Six keepers](six-keepers.md) | Why six in three sites, what the sixth costs, and what the change of engine broke. |
 | [Simulating the record beside a liar](simulating-the-record.md) | Twins, old disks and partitions on the real engine, and what they found. |
 | [Mending the engine](mending-the-engine.md) | An old disk left alone, four syncs for two, a star of keepers, and liars on real processes. |
+| [Failures under load](failures-under-load.md) | A lone keeper's old disk halted the sound ones, and what else an overloaded test run showed. |
 | [Large batches wait for holders](large-batches-wait-for-holders.md) | Why thin links changed the leader, and the eight steps to none. |
 | [Timing the record](timing-the-record.md) | Lone posts, a burst and a frozen site through real keepers, beside version 6. |
 | [The handover from Raft](handover.md) | The end of Raft's log is the new engine's first snapshot: two seals and one write, and no new message. |

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
@@ -185,6 +186,38 @@ func TestKeepersHaltOnTwoHistories(t *testing.T) {
 	for _, k := range c.keepers {
 		if !errors.Is(k.halted, ErrForked) {
 			t.Errorf("keeper %d has met two histories, and halted with %v", k.id, k.halted)
+		}
+	}
+}
+
+func TestALoneKeepersOldDiskThatHasGoneOnByItselfHaltsOnlyItself(t *testing.T) {
+	for _, roster := range [][]uint64{{1, 2}, {1, 2, 3}, {1, 2, 3, 4}} {
+		c := started(t, 1)
+		c.compact()
+		first := c.at(1)
+		oldDisk := first.disk.Clone()
+		for range roster[1:] {
+			c.start(c.add().id)
+		}
+		c.propose(first, "voters "+strings.Trim(fmt.Sprint(roster), "[]"))
+		c.await("the keepers change", 15_000, func() bool { return c.all(func(k *keeper) bool { return slices.Equal(k.roster(), roster) }) })
+		c.commit(first, 1000)
+
+		c.crash(1)
+		c.filter = func(m *Message) bool { return m.From != 1 && m.To != 1 }
+		first.disk = oldDisk
+		c.start(1)
+		c.must(first.Vouch())
+		c.run(5000)
+		c.propose(first, "stray")
+		c.await("it commits alone", 1000, func() bool { return first.has("stray") })
+
+		c.filter, c.mayHalt = nil, true
+		c.run(3000)
+		for _, k := range c.keepers {
+			if errors.Is(k.halted, ErrForked) != (k == first) {
+				t.Errorf("keeper %d of %v ended with %v", k.id, roster, k.halted)
+			}
 		}
 	}
 }
