@@ -255,10 +255,10 @@ func (c *cluster) hold(matches matcher) (release func()) {
 	}
 }
 
-// changeBeats has a keeper's beats changed on their way.
-func (c *cluster) changeBeats(id uint64, change func(to uint64, b *engine.Beat)) {
+// changeBeats has keeper 1's beats changed on their way.
+func (c *cluster) changeBeats(change func(to uint64, b *engine.Beat)) {
 	c.net.divert = func(m engine.Message) bool {
-		if beat, is := m.Body.(*engine.Beat); is && m.From == id {
+		if beat, is := m.Body.(*engine.Beat); is && m.From == 1 {
 			change(m.To, beat)
 		}
 		return false

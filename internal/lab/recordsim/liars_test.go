@@ -265,7 +265,7 @@ func TestAFollowerCannotMoveRecordTime(t *testing.T) {
 	const aheadMs = 1 << 35
 	c := lying(t, 5)
 	c.elect(2)
-	c.changeBeats(1, func(_ uint64, b *engine.Beat) {
+	c.changeBeats(func(_ uint64, b *engine.Beat) {
 		b.Time.WallMs, b.Time.RecordMs, b.Time.CeilingMs = b.Time.WallMs+aheadMs, b.Time.RecordMs+aheadMs, b.Time.CeilingMs+aheadMs
 		b.Time.Count.Ms, b.Time.Count.Ahead = c.trueMs()+aheadMs, true
 	})
@@ -284,7 +284,7 @@ func TestARestartLetsNoLiarMoveRecordTime(t *testing.T) {
 			c.elect(leader)
 			c.commit(2)
 			liesFromMs := c.nowMs + lieAfterMs
-			c.changeBeats(1, func(to uint64, b *engine.Beat) {
+			c.changeBeats(func(to uint64, b *engine.Beat) {
 				b.Time.CeilingMs += hour
 				if c.nowMs >= liesFromMs && c.at(to).process != nil {
 					b.Time.Count = recordtime.Count{Ms: c.trueMs() + aheadMs, Term: c.status(to).Term, Ahead: true}
@@ -330,7 +330,7 @@ func TestALiarCannotMeasureAnOutageLate(t *testing.T) {
 
 func TestALeaderThatSaysItsLinksAreBadIsReplaced(t *testing.T) {
 	c := lying(t, 6)
-	c.changeBeats(1, func(_ uint64, b *engine.Beat) { b.Pace.Receives, b.Pace.CutOff = false, false })
+	c.changeBeats(func(_ uint64, b *engine.Beat) { b.Pace.Receives, b.Pace.CutOff = false, false })
 	c.keepProposing(3*second, 2)
 	lagged, _ := c.load(10 * second)
 	c.want(lagged == 0 && !c.leads(1), "keepers %v have lagged", lagged)
@@ -340,7 +340,7 @@ func TestALeaderThatSaysItsLinksAreBadIsReplaced(t *testing.T) {
 func TestALiarsWordOnItsDiskSpoilsNoTimeout(t *testing.T) {
 	for _, ticks := range []int64{1 << 60, 1 << 40, 5 * minute / tickMs, -1 << 62} {
 		c := lying(t, 6)
-		c.changeBeats(1, func(_ uint64, b *engine.Beat) { b.Pace.WriteTicks = ticks })
+		c.changeBeats(func(_ uint64, b *engine.Beat) { b.Pace.WriteTicks = ticks })
 		c.run(minute)
 		elections := c.elections()
 		c.partition([]uint64{5, 6})
@@ -357,7 +357,7 @@ func TestALiarsWordOnItsDiskSpoilsNoTimeout(t *testing.T) {
 func TestAKeeperThatSaysItIsAheadMakesNoIdleKeeperLag(t *testing.T) {
 	c := lying(t, 6)
 	c.elect(2)
-	c.changeBeats(1, func(_ uint64, b *engine.Beat) { b.Pace.Applied = 1 << 30 })
+	c.changeBeats(func(_ uint64, b *engine.Beat) { b.Pace.Applied = 1 << 30 })
 	c.run(15 * second)
 	c.want(len(c.lagging()) == 0, "keepers %v lag", c.lagging())
 }
