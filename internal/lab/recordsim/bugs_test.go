@@ -218,7 +218,10 @@ var scripts = map[string]string{
 }
 
 // firstSeeds caught the bugs that take the longest search. The test logs each one's seed.
-var firstSeeds = map[string]int{}
+var firstSeeds = map[string]int{
+	"pass-on-warrant": 300, "extent-is-lock": 214, "snapshot-keeps-state": 148, "ask-another": 145,
+	"empty-signs-nothing": 93, "base-is-highest-lock": 79, "pass-on-commit": 56, "lead-once-durable": 44,
+}
 
 // unitTested are the bugs that the tests of the package named catch. Most are hidden here by a second check in the engine.
 var unitTested = map[string]string{
