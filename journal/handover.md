@@ -87,6 +87,17 @@ Its fallbacks for keepers of version 5 are gone. It refuses their beats and says
 Three tests kept a slow leader from being relieved by letting one follower pass for version 5. They now hide the followers' weariness instead.
 The simulation's check that a lost copy causes no election no longer counts the handover as one. It still fails on any other term.
 
+## Planted bugs that chance seldom finds
+
+A search for a planted bug ends at the first schedule that fails, for whatever reason. "Drop keepers with no handover" passed as caught by seed 333, which failed without it too: a [real bug in record time](mending-the-engine.md). It must now break P5.
+Three bugs have a story of their own in `directed_test.go`.
+
+| planted bug | first seed by chance | its story | schedules of 4 that catch it |
+| --- | --- | --- | --- |
+| drop keepers with no handover | none before 333 | A bare majority has the proofs, and one of those leaves. | 4 |
+| take messages for an earlier run | 491 | The leader restarts with beats 1.4 s on their way to it. With 2 s, only one schedule caught it. | 4 |
+| keep a restarted follower's progress | 626 | A follower is wiped, and must be filled within a phase. With no such limit none caught it, since the next snapshot fills it anyway. | 4 |
+
 ## Wrong guesses
 
 - **"The wrapper needs a state machine of its own."** The first sketch had messages for seals, for offers of a snapshot, and its own retries. All of that was the engine's refill again.
