@@ -47,6 +47,10 @@ Polls use the same step. Under rules 6 the first word of a challenge starts the 
 - **With no stated sites, any two servers will do.** Then a third of nine relays could hold all of a host's paths, which cost 3% when they froze. Paths now lie far apart in the order of addresses.
 - **Notes make a stalled log harmless.** On one bad day a majority and the last relay were cut off 0.7 s before the seal. Keepers notice that only after a second, so they reported service up to the seal, and hosts lost their last note: 0.44%. Under rules 6 the waiting posts had moved the seal. A keeper that loses its quorum before its notes are logged now takes that service back.
 
+## A note's margin
+
+A note's margin was one and a half times the quickest post's answer, though a note does not wait for the log. With 2,000 hosts 100 ms away a post takes 520 ms, where a calm one takes 410, and `scenarios/bad-day.toml` lost 0.154% in virtual time, all by the margin. A note now allows for at most 200 ms of the log's time, and the same day lost 0.000%. Its margin is now 0.06% better than the report's baseline, which we left as it was, so that much of another loss could hide there.
+
 ## Messages
 
 `TestInACalmEpochAHostSendsFewMessages` counts the requests that reach keepers in an epoch of 30 minutes, with a minute of work. A copy for another path or keeper is counted apart.

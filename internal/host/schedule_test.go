@@ -162,3 +162,15 @@ func TestNotesKeepTheLeastMarginHoweverLongTheKeepersQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyLogWidensNoNotesMarginAndALiarNarrowsItLittle(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ toKeeper, toAnswer, want time.Duration }{
+		{200 * ms, 300 * ms, 550 * ms}, {200 * ms, 400 * ms, 700 * ms}, {200 * ms, 550 * ms, 700 * ms}, {1, 900 * ms, 1000 * ms},
+	} {
+		times := postTimes{toKeeper: leastTimes{quickest: c.toKeeper}, toAnswer: leastTimes{quickest: c.toAnswer}}
+		if _, got := (postPlan{epoch: &pb.Epoch{Params: protocol.DefaultParams()}, postTimes: times, notes: true}).margins(); millis(got) != c.want {
+			t.Errorf("with %+v, the margin is %d ms", c, got)
+		}
+	}
+}
