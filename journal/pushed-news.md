@@ -44,6 +44,7 @@ Polls use the same step. Under rules 6 the first word of a challenge starts the 
 - **Two paths are enough.** Two relays that freeze together cost 0.29%, and version 6 bore that in small networks. They keep a third.
 - **A stream that fails has its server replaced.** In an outage all hosts would dial all servers. Now one is replaced only if another stream works, or if it fails without saying why.
 - **One reading of the clocks lasts half an hour.** A model tester stepped the keepers' clocks back by 4 s, and hosts lost 7% in every epoch until their next reading. Each poll had been a reading too. Hosts now read the clocks 6 to 12 s before each seal.
+- **A host with funds for twice its weight needs no news of a credit.** A newcomer's weight is a fifth of its pace, so one that was topped up stopped at its old limit, and lost up to 39%. It now goes by its last score too, and looks half way to any limit that its funds set.
 - **With no stated sites, any two servers will do.** Then a third of nine relays could hold all of a host's paths, which cost 3% when they froze. Paths now lie far apart in the order of addresses.
 - **Notes make a stalled log harmless.** On one bad day a majority and the last relay were cut off 0.7 s before the seal. Keepers notice that only after a second, so they reported service up to the seal, and hosts lost their last note: 0.44%. Under rules 6 the waiting posts had moved the seal. A keeper that loses its quorum before its notes are logged now takes that service back.
 

@@ -27,7 +27,8 @@ type claimant struct {
 	// allowed is used only if the plan has a rate.
 	allowed allowance
 	// supervisor is nil without a runner.
-	supervisor *supervisor
+	supervisor    *supervisor
+	lookedForGoal uint64
 	// least is the lowest score that the host claims.
 	least uint64
 	// restoring yields the outputs that an earlier process saved. It is nil once it has, or if none are sought.
@@ -146,6 +147,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	c.noteScore(v)
 	claimable := c.claimable()
 	goal := c.goal(v)
+	c.lookIfFundsRunOut(ctx, goal)
 	now := v.clock.now()
 	score := min(claimable, c.scoreFor(v, goal, min(now-closingSlackMs, v.epoch.GetSealAt())))
 	c.noteTime(now)
@@ -205,6 +207,14 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	case <-due:
 	case <-v.superseded:
 	case <-ctx.Done():
+	}
+}
+
+// lookIfFundsRunOut reads the standing once for each goal that the funds set, when the work has come half way to it. They may have been topped up.
+func (c *claimant) lookIfFundsRunOut(ctx context.Context, goal uint64) {
+	if goal > c.lookedForGoal && goal < c.plan.Target && c.outputs.units() >= goal/2 {
+		c.lookedForGoal = goal
+		c.host.running.Go(func() { _ = c.host.look(ctx) }) // if it fails, the goal stands
 	}
 }
 

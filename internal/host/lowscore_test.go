@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 func TestAHostStaysShortOfFundsBetweenEpochs(t *testing.T) {
@@ -101,6 +102,36 @@ func TestAMarkerWithNoScoreKeepsTheShortage(t *testing.T) {
 		time.Sleep(time.Minute)
 		if !h.Status().ShortOfFunds {
 			t.Error("the marker is ignored")
+		}
+	})
+}
+
+func TestAHostUsesFundsThatCameWhileItAwaitedTheChallenge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const covered, target = 2 * testScore, 8 * testScore
+		r := tunedRecord(t, func(p *pb.Params) { p.PeriodMs, p.Cost = 600_000, 128 }, testScore)
+		plan := func(epoch uint64) Plan {
+			if epoch == 1 {
+				return honest
+			}
+			return Plan{Target: target, Work: func(p puzzle.Puzzle) puzzle.Puzzle { return timedUnits(p, 55*time.Second/target) }}
+		}
+		r.start(0, Plan{}, oneCore, func(c *Config) { c.Plan = plan })
+		params := r.until(sealed).GetParams()
+		spare := r.account(0).GetBalance() - protocol.Stake(params, covered)
+		transfer := func(id string, row *pb.Transfer) {
+			row.Host = r.net.Hosts[0].Public()
+			order := r.net.Operator.Order(&pb.Order{Id: id, Epoch: r.until(func(*pb.Epoch) bool { return true }).GetNumber(), Transfers: []*pb.Transfer{row}})
+			if err := r.post(t.Context(), &pb.Command{Kind: &pb.Command_Order{Order: order}}).Err; err != nil {
+				t.Fatal(err)
+			}
+		}
+		transfer("debit", &pb.Transfer{Debit: spare})
+		r.settle()
+		time.Sleep(time.Minute)
+		transfer("credit", &pb.Transfer{Credit: spare})
+		if score := r.net.Hosts[0].In(r.settle()).GetClaim().GetScore(); score != target {
+			t.Errorf("it claimed %d of %d", score, target)
 		}
 	})
 }

@@ -128,7 +128,8 @@ func (h *Host) nextLook(old, next *view, answer *pb.WatchResponse) time.Time {
 	was, e, account := old.epoch, next.epoch, next.standing.GetAccount()
 	// No news tell of a credit, or of a goodbye that has been taken.
 	affordable := protocol.Affordable(e.GetParams(), capital(e.GetParams(), account, h.config.Restake))
-	unsettled := next.leaving || account.GetWeight() == 0 || affordable/2 < account.GetWeight()
+	last := cmp.Or(h.lastScore.Load(), new(pastScore))
+	unsettled := next.leaving || account.GetWeight() == 0 || last.limited || affordable/2 < max(account.GetWeight(), last.score)
 	switch {
 	case answer.GetStanding() != nil && unsettled:
 		return time.Now().Add(millis(longestWaitMs))
