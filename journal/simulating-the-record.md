@@ -11,7 +11,7 @@ and the models behind it had no timers, fetching, torn writes or real code. So a
 | What is judged? | The promises, and also the steps of the argument. A witness sees every sound vote, takes it that the liar signs anything, and so knows each certificate that could exist. | Waiting for forks. Five keepers with a liar, who must fork, did so in only 8 of 400 schedules at first. A wrong quorum shows to the witness in the first schedule. |
 | How are forks provoked? | One fault aims at them: a bare majority commits, and then as many as may forget it and join the rest. | With random partitions only, 3, 5 and 7 keepers forked in 9%, 2% and 1% of schedules. With it, each does in about 24%. |
 | When must the record run? | After each storm, the fewest sound keepers that make a quorum are mended, while the liar goes on. Each must commit and read within 120 s. | Healing everything hides a wedge that one more keeper gets round. That is done too, at the end. |
-| How are bugs planted? | All in one build, chosen by a variable at start. It takes about a minute of one core. | A build for each of 97. Recorded seeds were not needed: the search starts at seed 0, so a change of the engine spoils nothing. |
+| How are bugs planted? | All in one build, chosen by a variable at start. It takes about 35 s of one core. | A build for each of 97. The eight longest searches start at a recorded seed, which a change of the engine can only make slower. |
 
 Signatures only spell out who signed what. A schedule of six is about 10 s of virtual time and 0.1 s of a core. The profile is flat, with a quarter in allocation.
 
@@ -70,6 +70,9 @@ Service after a storm took 0.8 s at the median, and about 10 s at p99 beside a l
 | the rarest lie (offers two chains) | 56,898 |
 
 Eight settings of 1 to 5 and 7 keepers had 1,000 schedules each on an earlier build, with no failure. As controls, 5, 3 and 7 keepers with a liar forked in 253, 258 and 221 of 1,000.
+
+**After [the mends](mending-the-engine.md),** one build, e6881236, played 20,000 fresh schedules of six keepers with a liar and an old disk, from seed 500,000. None failed or forked. The goal was 100,000, and the time ran out.
+The build before it played 20,000 from seed 400,000, and an earlier one 1,500 of each of the eleven settings, also with no failure. One small change of the engine, 93c3b7ff, came later.
 
 ## What remains
 
