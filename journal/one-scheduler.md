@@ -72,6 +72,8 @@ Gone are the races of status calls, the timing of one against another, and both 
 
 Posts keep within the goal, and **connections still feed the overload.** Counted by cause, most dials were for streams: a new one gets 5 s for its handshake and the clocks, fails, and has its path replaced. Pacing that showed no gain through the noise, so it is only in `experiments/paced-paths`. It should be tried on an idle machine.
 
+**A cold start is the same trouble.** At `c70ebc0b`, on idle cores, 24,000 hosts took 17 to 22 s to connect to relays on four cores, and made 5.3 to 6.2 connections each, where two are needed. At `f6a34680` it was 3.6 to 3.9. And 60,000 hosts with their keepers on four cores gave no result in 150 s, so the goal of 54,000 openings by the midpoint is not met. Neither was traced. The scheduler's own gain in a crowd was not measured.
+
 ## Two known issues
 
 **Dials that a forwarder had accepted** got 15 s before another ran beside them. Now that takes 4 s, once every server has been tried. That cannot be told from a server which is too starved to accept, so `TestSlowHandshakeIsNotAbandoned`, which wanted one dial for 15 s of silence, contradicted the known issue's test. It still wants one if the server says that it is busy, as real ones do, or if the client knows of a crowd. Otherwise it wants the first dial to win, beside at most four others.
