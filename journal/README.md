@@ -22,6 +22,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Pushed news](pushed-news.md) | A host hears the epoch from streams, asks two keepers for its standing, and checks nothing afterwards. |
 | [One way to confirm](one-confirm.md) | One function asks keepers in turn, then all, until enough agree. |
 | [One scheduler owns a call](one-scheduler.md) | One pure state machine in place of five layers of retries, and why a crowd's post waits ten times as long as designed. |
+| [A crowd at the servers](a-crowd-at-the-servers.md) | One loop pushes bulletins, notes get no answer, idle relays probe seldom, and what 24,000 hosts then cost. |
+| [Two keepers pack an epoch](packed-once.md) | The others copy the files if both name the same bytes. |
 | [The operator states each server's site](stated-sites.md) | Sites travel with the list of relays, under a second signature. |
 | [Votes cover the bonded samples](bonded-by-votes.md) | Keepers run two unbonded samples, and a few secret ones in two engines. First wrong votes are forgiven. |
 | [Second committees are called at once](calls-at-once.md) | Claims whose votes have stopped are gathered into few calls. |
