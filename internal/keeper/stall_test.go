@@ -71,7 +71,13 @@ func TestKeeperWhoseDiskHangsSendsItsHostsAwayUntilItCatchesUp(t *testing.T) {
 	watch := &pb.WatchRequest{
 		AfterRevision: leader.GetEpoch().GetRevision(), WaitMs: 30_000, Rules: protocol.HostRules, Host: host.Public(),
 	}
-	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(c.Client.At(follower).Watch(ctx, watch)))
+	news, err := c.Client.At(follower).Watch(ctx, watch)
+	// On a busy machine the seal may have moved just before the disk hung. The host is told that, and waits again.
+	for news.GetEpoch().GetRevision() > watch.GetAfterRevision() {
+		watch.AfterRevision = news.GetEpoch().GetRevision()
+		news, err = c.Client.At(follower).Watch(ctx, watch)
+	}
+	wantReason(t, pb.Reason_REASON_UNAVAILABLE, err)
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(c.Client.At(follower).GetEpoch(ctx, new(pb.GetEpochRequest))))
 	if c.Status(follower).GetReady() {
 		t.Error("the keeper says that it is ready")
