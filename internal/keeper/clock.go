@@ -5,5 +5,5 @@ func (k *Keeper) KeptUpWith(stamp int64) bool {
 	return !k.health.UpToDate() || k.core.KeptUpWith(stamp)
 }
 
-// ServedUntil is [core.Core.ServedUntil].
-func (k *Keeper) ServedUntil() int64 { return k.core.ServedUntil() }
+// AwaitedTime is [core.Core.AwaitedTime].
+func (k *Keeper) AwaitedTime() int64 { return k.core.AwaitedTime() }

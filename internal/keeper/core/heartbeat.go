@@ -330,8 +330,16 @@ func (c *Core) KeptUpWith(stamp int64) bool {
 	return now >= stamp && (!wanted || tick > now) && (due <= served || due > now)
 }
 
-// ServedUntil returns the latest record time at which this keeper has served.
-func (c *Core) ServedUntil() int64 { return c.pulse.sawTime.Load() }
+// AwaitedTime returns how far such a test may have to move the clocks for this keeper to keep up. That is the latest record time at
+// which it has served, or a tick past a window that is due to close, since a keeper with a gap in its service reports only then.
+func (c *Core) AwaitedTime() int64 {
+	view, now := c.View(), c.pulse.sawTime.Load()
+	served := view.Summary().GetServedUntil()
+	if due := view.NextDue(served); served < due && due <= now {
+		return max(now, due+ledger.TickMs(view.Summary().GetParams()))
+	}
+	return now
+}
 
 func (p *pulse) servedUntil() int64 {
 	if len(p.spans) == 0 {

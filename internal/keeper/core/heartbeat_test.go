@@ -145,6 +145,22 @@ func TestNoWindowClosesAheadOfAPostThatCameInTime(t *testing.T) {
 	r.wantSealLate(t, 10*time.Second, 11*time.Second)
 }
 
+func TestAKeeperThatPausedAcrossTheSealSaysWhichTimeItWaitsFor(t *testing.T) {
+	const pause = 400 * time.Millisecond
+	r := newRig(time.Minute)
+	r.work(time.Duration(r.View().Summary().GetSealAt()-r.now.Record)*time.Millisecond - pause/2)
+	r.now.Now += pause
+	r.work(pause)
+	if r.KeptUpWith(r.now.Record) {
+		t.Fatal("it has reported its gap at once")
+	}
+	awaited := r.AwaitedTime()
+	r.work(time.Duration(awaited-r.now.Record)*time.Millisecond + 5*rigStep)
+	if !r.KeptUpWith(awaited) {
+		t.Errorf("it still waits after %d: {%v}", awaited, r.View().Summary())
+	}
+}
+
 func TestOverloadProlongsAnEpochOnlySoFar(t *testing.T) {
 	r := newRig(10 * time.Second)
 	r.runUntil(pb.Phase_PHASE_VALIDATION, time.Minute)

@@ -25,31 +25,32 @@ type Clock struct {
 // Clocked is a keeper that goes by a Clock.
 type Clocked interface {
 	KeptUpWith(stamp int64) bool
-	ServedUntil() int64
+	AwaitedTime() int64
 }
 
 // CatchUp reports whether some keepers have done all that is due by their clock.
 // If not it adds a millisecond, since after an outage they have no service to report until time passes.
 //
 // A keeper takes the others' clocks to have run on since it last heard them. So if the machine pauses, record time gets seconds
-// ahead of this clock, and the keepers wait for the clock. It is then put forward, but only to a time that the record has reached.
+// ahead of this clock, and the keepers wait for the clock. So they do if one has a gap to report at a deadline.
+// It is then put forward, but only to the time that they wait for.
 func CatchUp[K Clocked](c *Clock, keepers []K) bool {
-	keptUp, recordMs := true, int64(0)
+	keptUp, awaitedMs := true, int64(0)
 	for _, k := range keepers {
 		keptUp = keptUp && k.KeptUpWith(c.Load()-readingErrorMs)
-		recordMs = max(recordMs, k.ServedUntil())
+		awaitedMs = max(awaitedMs, k.AwaitedTime())
 	}
 	if keptUp {
 		c.forwardAt, c.forwardedMs = time.Time{}, 0
 		return true
 	}
-	c.forwardTo(recordMs)
+	c.forwardTo(awaitedMs)
 	c.Add(1)
 	return false
 }
 
-func (c *Clock) forwardTo(recordMs int64) {
-	now, aheadMs := time.Now(), recordMs-c.Load()
+func (c *Clock) forwardTo(awaitedMs int64) {
+	now, aheadMs := time.Now(), awaitedMs-c.Load()
 	if c.forwardAt.IsZero() {
 		c.forwardAt = now.Add(forwardGap)
 	}

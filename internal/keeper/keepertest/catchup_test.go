@@ -14,7 +14,7 @@ type waitingKeeper struct {
 }
 
 func (k waitingKeeper) KeptUpWith(int64) bool { return k.clock.Load() > k.dueMs }
-func (k waitingKeeper) ServedUntil() int64    { return k.recordMs(k.clock.Load()) }
+func (k waitingKeeper) AwaitedTime() int64    { return k.recordMs(k.clock.Load()) }
 
 func TestTheClockFollowsRecordTimeAfterAPauseAndHidesNoStall(t *testing.T) {
 	const looks, gap, never = 100, 500 * time.Millisecond, 1 << 40
