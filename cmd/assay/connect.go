@@ -72,12 +72,24 @@ func (n *networkFile) readWithGenesis(path string) (*pb.Network, *pb.Checkpoint,
 
 // update makes the file list a roster's keepers.
 func (n *networkFile) update(network *pb.Network, roster *pb.Roster) error {
+	return n.edit(network, func(now *pb.Network) *pb.Network { return relisted(network, now, roster) })
+}
+
+// advance is update, but keeps a later roster. A relay learns of one only once it is in force, when the operator may have written the next.
+func (n *networkFile) advance(network *pb.Network, roster *pb.Roster) error {
 	return n.edit(network, func(now *pb.Network) *pb.Network {
-		// The relays and the authority may have changed since the file was read.
-		next := client.WithRoster(network, roster)
-		next.Relays, next.CaPem = now.GetRelays(), now.GetCaPem()
-		return next
+		if protocol.LaterRoster(protocol.ListedRoster(now), roster) {
+			return now
+		}
+		return relisted(network, now, roster)
 	})
+}
+
+// relisted gives a network a roster's keepers. The relays and the authority are those that the file has now.
+func relisted(network, now *pb.Network, roster *pb.Roster) *pb.Network {
+	next := client.WithRoster(network, roster)
+	next.Relays, next.CaPem = now.GetRelays(), now.GetCaPem()
+	return next
 }
 
 // edit changes what the file has now, so that no other writer's change is undone. If it cannot be read, network stands for it.

@@ -85,7 +85,7 @@ func (f *relayFlags) config(cmd *cobra.Command) (config relay.Config, err error)
 	}
 	config.Network, err = f.network.read()
 	config.OnRoster = func(roster *pb.Roster) {
-		if err := f.network.update(config.Network, roster); err != nil {
+		if err := f.network.advance(config.Network, roster); err != nil {
 			config.Logger.Warn("cannot write the new keepers to the network file; copy the operator's before the last old keeper goes", "reason", err)
 		}
 	}

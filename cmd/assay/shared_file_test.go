@@ -28,3 +28,16 @@ func TestKeepersThatShareTheNetworkFileKeepALaterListOfRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatSharesTheNetworkFileKeepsALaterRoster(t *testing.T) {
+	c := keepertest.New(t, keepertest.Options{Keepers: 1})
+	file := &networkFile{path: c.Layout.Network()}
+	for _, step := range []struct{ told, want uint64 }{{3, 3}, {2, 3}, {4, 4}} {
+		noError(t, file.advance(c.Network, &pb.Roster{Generation: step.told, Keepers: c.Network.GetKeepers()}))
+		stored, err := file.read()
+		noError(t, err)
+		if got := stored.GetGeneration(); got != step.want {
+			t.Errorf("told of roster %d, the file has %d, want %d", step.told, got, step.want)
+		}
+	}
+}
