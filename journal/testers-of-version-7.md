@@ -45,6 +45,33 @@ Both finds need a change of keepers that waits for its newcomer, while one keepe
 
 Kills and pauses at the seal, lost sites, the roll from version 6, 30 random changes of keepers, and 15 keepers with 6 down all held. It cut no link, had no lying keeper, and never saw a second committee.
 
+## The record and the handover, from b63565d8 on
+
+The first five finds need one faulty keeper of six. None lost confirmed data, and the simulation's liar had told none of these lies: they are in what keepers say of their health and clocks, not in their votes.
+
+| find | outcome |
+| --- | --- |
+| A leader that said that it received nothing stopped all service, and was never replaced. | [fixed](mending-the-engine.md) |
+| After any keeper's restart, a follower moved the seal 4.4 s early, which cost 29% of the pay. | fixed |
+| A false time for its disk left 28 changes of leader a second, even after the liar had stopped. | fixed |
+| A follower's junk used up the sound leader's ration, and a phase of 40 s lasted over 150. | fixed |
+| A leader that stamped 0.9 s ahead, within the tolerance, cost 2.4 to 3.3% of the pay. | fixed; 0.1 to 0.2% remains |
+| `assay debit` advised `--force` for a debit that the rules refuse even so. | The advice is mended. |
+
+Seven runs under load had 158 faults, among them 21 old disks and 30 replacements. Four had a liar, and four began on version 6. They kept 10,187 confirmed orders, 22,143 balances, 6,499 verdicts and 69 epochs. The tester did not try relays, buckets, power cuts, real delay or more than four hosts, and planted no fault to test its checker.
+
+Seen once each, and not followed up: a faulty leader kept one sound follower out of service, and a change of keepers that version 6 had left waiting stayed so after `upgrade activate --force`.
+
+## Pushed news, the scheduler and notes, from c619cca0 on
+
+| find | outcome |
+| --- | --- |
+| Hosts read the keepers' clocks only every half hour, so a step of -4 s cost 6.7% of each epoch. | [fixed](pushed-news.md) |
+| A host did not see a top-up between epochs, and lost 22 to 39% of the next. | fixed |
+| A relay that shares the operator's network file wrote an earlier roster over a waiting one. | fixed; not played again on real processes |
+
+The first two were regressions: polls had brought the time and the balance for free. Four storms with hosts of both versions kept 4,143 confirmed orders and 14,925 verdicts, and none of 105 padded claims was paid. The tester did not try lying servers, crowds, loss on links or real bugs in an engine. After an outage that restarted the work, hosts of both versions lost 3 to 8%, which it did not trace.
+
 ## Tests that changed
 
 Those testers also read the changes to existing tests, from the diffs. The case `ordinary_sheet_is_refused_as_a_split_number` fails by design, and `TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal` replaces it. The cases that ran the payout script have tests that run the command. The table's last part says which of their verdicts of "looser" still hold.
