@@ -34,7 +34,7 @@ We put pauses of 0.3 s into the keepers near the seal, and slowed each look by 0
 | also put forward to record time | 0 | 20 s |
 | **also put forward to the tick that a keeper waits for** | 0 | 14 s |
 
-The second row mends it only because record time drifts ahead of a clock that stands still. The third asks the keeper what it waits for.
+The second row already mends it, probably because record time drifts ahead of a clock that stands still. The third asks the keeper what it waits for, and gains little: with a lone keeper both passed 24 runs, the slowest in 59 s and 67 s.
 The one hang of `TestSixKeepersSettleEpochsBySignedVotes` fits this too, but did not come again.
 
 ## A watch that was answered beside a hung disk
