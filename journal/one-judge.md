@@ -97,7 +97,7 @@ From the simulation:
 - Every fault check failed `keys`, because rules 5 answer the repeat of an order whoever signs it. The checker now allows that answer alone.
 - Seed 538 of the simulation, at bbd28264, wrongly broke P3. A ruling was logged twice, with a change of keepers between, and the checker took the stripes of the second copy alone.
 - With `no-fsync` the record lost the operator's new key, so the clients waited for good and nothing was read back. They now give up, and the record is read as it stands.
-- We guessed that `trusts-old-disk` would break P5. It broke P4 and P7: three keepers saw the other history and halted, so nothing could be read back. `catch` now expects P7.
+- We guessed that `trusts-old-disk` would break P5. It broke P4 and P7: three keepers saw the other history and halted, so nothing could be read back. So `catch` expected P7 on Raft. On signed votes it [expects P5](six-keepers.md).
   That run also called every order lost. With no record to go by, those promises are now NOT SHOWN.
 
 ## Results

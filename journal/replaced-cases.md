@@ -118,7 +118,7 @@ The rest are as strict, and the 180 s are stricter. It compared the test network
 | The sound history has two keepers' rulings, a fee for its fake, and no duty of a second committee that was not needed. | Rules 5, and fees are now checked. |
 | The fault check upgrades from 6be6c20, not 12f23fd, and cannot count votes of rules 2. | That is the last release. |
 | The fault check's last epoch gets 180 s, not 270. | The record is then read back, so that a loss shows as one. |
-| `catch` expects `trusts-old-disk` to break P7, where it first expected P5. | At 6be6c20 any broken promise would do, so either is stricter. Two other bugs must still break P5. |
+| On Raft, `catch` expected `trusts-old-disk` to break P7, where it first expected P5. On signed votes it [expects P5 again](six-keepers.md). | At 6be6c20 any broken promise would do, so either is stricter. Two other bugs must still break P5. |
 | The test networks' bug against P9 also stops waiting for votes. | It is a cruder bug, but the judge must still name an open claim. |
 
 ## Making good by hand is gone
@@ -740,3 +740,53 @@ The other changes only add tests. The reader found no fault in the product code 
 ## A second reading of the changes since 8d0a9013
 
 Models that wrote none of these found each at least as strict as before: `TestKeepersThatLeftLongAgoStopNoBareMajority`, the former known issues of elections and forwarders, the three tests of lost indexes in 811d2c34, `TestOnlyASoundDealerRefutesAComplaint`, the split of the test with half silent, and 0f8fd85d. 9311e54a has the same checks, but fewer networks at once no longer starve each other. [One change of a checker](bug-103c-late-challenges.md#seed-56-again) was looser, and was not kept.
+
+## The finders' cases under version 7
+
+At de1a6872, 314 of 347 cases passed. Of the rest, 28 are no matter of the new record: 16 are outdated by version 7, eight were outdated before, and four showed real faults.
+One model sorted them at c70ebc0b, and ran each copy below there. It ran none against the release that had the bug, and nobody else has read them.
+
+At c70ebc0b, on a heavily loaded machine, 337 cases ran to their end as they are, and 314 passed on that first run. The 23 others are on this page, but for [`watch_says_one_history_without_comparing`](six-keepers.md).
+Five that need the payout script were left out. Five were stopped for lack of time: `deaf_follower`, `keeper_stays_out`, `lone_keeper_is_named`, `short_one_way_cuts` and `verify_calls_a_sound_bucket`.
+
+**Thirteen call the manual's payout script,** which `assay payouts run` has replaced. They read that script from the page, so we gave them a page whose `payout` runs the command, with a bank program around the case's own `send`. All then pass, ten with no other change.
+
+| case | a further change | the project's test |
+| --- | --- | --- |
+| `dated_payout_is_debited_and_never_sent` | None. Payouts no longer have names. | `TestDebitsEqualWhatIsSentOrReturnedWhateverTheBankAndTheRunsDo` has the bank that is down. |
+| `large_payout_stays_debited_and_unpaid` | None. | `TestATimersPayoutsSendOrReturnEveryDebit` has over 10,000 accounts, and a limit that cuts them. |
+| `next_payout_skips_one_that_was_debited` | None. | The same test's first run dies between its debit and the bank. |
+| `one_refused_address_stops_later_payments` | It waits for a new tag, since the record no longer shows the mended address. | The same test wants all but the refused account paid. |
+| `bounced_payment_is_never_paid_again` | None. It still credits the return by hand. | `TestAPayoutSaysWhatItsKeysLimitHoldsBack` names what lacks an address. `TestATimersPayoutsSendOrReturnEveryDebit` pays returns again. |
+| `payouts_due_says_that_nobody_is_due` | None. | `TestAPayoutSaysWhatItsKeysLimitHoldsBack` |
+| `repeated_withdrawal_is_served_twice` | None. | `TestARepeatedWithdrawalIsServedOnce` |
+| `closed_account_is_adopted` | None. | `TestAClosedAccountIsNotAdopted`, on the ledger alone |
+| `old_freeze_undoes_a_later_thaw` | None. | `TestNoFreezeThawOrForgottenBackupUndoesALaterOrder`, on the ledger alone |
+| `k30_limited_key_takes_the_payouts_id` | None, but `week-1` is no longer a payout's ID, so the case misses its trigger. | `TestAThiefBlocksNoCommandOfAnotherRole`, `TestAnIDThatALimitedKeyTookUnderRules6StopsNoPayout` |
+| `k15_two_lost_mounts_stop_payouts` | None. | `TestKeepersWithoutTheirMountConfirmWhatTwoOthersHaveSeen` |
+| `k15_two_dead_keepers_stop_payouts` | `CASE_UNTOUCHED=1`, as under version 6: the payout waits, and takes nothing. | `TestADebitThatTooFewKeepersCouldConfirmTakesNothing` |
+| `payout_backed_up_under_the_mount_point_is_paid_twice` | It lists its backup with `assay backups add`. It plays a race, so one pass shows little. | `TestAnOrderReachesAVolumeThatIsUnmountedDuringItsWrite` |
+
+Three more call the script and passed without it, which showed little: `one_keeper_takes_over_at_a_key_replacement`, `auditor_skips_its_first_epochs` and `one_keeper_writes_the_network_file`. At c70ebc0b the last stopped, since nothing asked its faulty keeper again. All three pass with the command.
+
+**Three meet another change of version 7.**
+
+| case | the change | the copy | the project's test |
+| --- | --- | --- | --- |
+| `undone_credit_still_holds_earnings` | It looks for a plain address in `assay payouts due`, which shows a tag. | With the tag, all 41,123 are due and nothing is held. | `TestUndoingACreditLeavesTheAccountAsItWas` |
+| `second_backup_takes_a_moved_backups_id` | Only an order lists a backup, and it needs two feeders. | With the order alone it stopped at a credit, since the case leaves the moved backup one feeder. With a fourth keeper, the debit waits while that backup is away. | `TestABackupInABucketIsNotKnownByItsURL` and `TestABackupThatIsDownCountsUntilTheOperatorForgetsIt`, which are [looser](testers-of-version-7.md#tests-that-changed) |
+| `ordinary_sheet_is_refused_as_a_split_number` | Such a sheet now needs a total. | None. | `TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal` |
+
+**Eight were outdated before,** and have their rows above. Since the host and the client have been rewritten, we made four of their copies again, and they pass: `old_grant_undoes_a_later_revocation`, `refounding_undoes_confirmed_orders`, `restart_in_an_outage_costs_pay` (99% of the twin's pay) and `hooks_cost_pay_in_outages` (97 to 99%, beside 97% without hooks).
+`refused_debit_is_carried_out_later` passed as it is, which it does by chance. We made no new copy of `entries_of_one_keeper_kill_all_others`, `stalled_forget_unlists_a_sound_backup` or `large_owner_cannot_prove_an_epoch`.
+
+**Four showed real faults.**
+
+| case | at c70ebc0b |
+| --- | --- |
+| `k17_site_lost_at_the_seal_costs_pay`, `k17_site_lost_in_a_crowd_costs_pay` | Fixed by that commit: with no stated sites, a host's paths all ended in one. The loss was about 3%, and is 0.01% or less. `TestWithNoStatedSitesPathsEndInAddressesThatSortFarApart` |
+| `k20_half_silent_makes_the_next_epoch_late` | Open, as under version 6: 15.3 s late. `TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores` |
+| `deaf_follower_pins_the_log` | Too slow on a busy machine, as under version 6. With more time than its 200 s it took 219, and the leader's log had 61 MiB beside a follower's 60. So nothing is pinned. `TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog` |
+
+**Two that failed at c70ebc0b for no fault of the product.** `arm64_host_loses_its_bond_to_popcnt` builds the program for arm64 within its time limit. It ran out of time at a load over 200, and passed in 28 s the second time, when most of that build would have been cached.
+`hung_relay_costs_a_quarter` failed twice on a missing file. Its runner writes that only if a request ends between its 5,000th and 6,000th unit, and requests have up to 1,500. In the second run all four hosts had over 99.8% of a full score. A copy that writes the file at the first request past 5,000 passes.
