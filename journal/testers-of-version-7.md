@@ -39,7 +39,7 @@ Both finds need a change of keepers that waits for its newcomer, while one keepe
 | find | outcome |
 | --- | --- |
 | No closing note counted through relays, which cost 18 to 24% of a phase of 16 s. | [fixed](closing-notes.md) |
-| Posts waited for a second signature that never came, so hosts closed 850 ms early. | [fixed](bulletins.md), but a stream of bulletins still stops then, which is a known issue |
+| Posts waited for a second signature that never came, so hosts closed 850 ms early. | [fixed](bulletins.md). A stream of bulletins still stopped then, until [rosters were certified](certified-rosters.md). |
 | Version 6's `relays add` drops the stated sites. | not fixed: a step of the upgrade |
 | By reading: `spareVotes` does not count idle slots, so keepers may call second committees in vain. | [fixed](idle-slots.md) |
 
@@ -76,14 +76,14 @@ The first two were regressions: polls had brought the time and the balance for f
 
 Those testers also read the changes to existing tests, from the diffs. The case `ordinary_sheet_is_refused_as_a_split_number` fails by design, and `TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal` replaces it. The cases that ran the payout script have tests that run the command. The table's last part says which of their verdicts of "looser" still hold.
 
-A model that wrote none of them read these changes, up to 8c931624. It ran nothing. Of the replica's ports it compared 42 of the 84 that kept their name, and ten that were renamed or merged. The Raft tests still run, so a looser port loses nothing until signed votes are the default. Names lack the prefix `Test`.
+A model that wrote none of them read these changes, up to 8c931624. It ran nothing. Of the replica's ports it compared 42 of the 84 that kept their name, and ten that were renamed or merged. Raft's tests still ran then. The ports have since been mended, and [later readings](#signed-votes-pushed-news-and-the-scheduler) say what is left. Names lack the prefix `Test`.
 
 | test | verdict | why |
 | --- | --- | --- |
 | **Changes that nobody had read** | | |
 | The ledger's tests that begin with `ledgertest.Since` | Stricter. | Under the newest rules none is skipped, and no check changed. CI now also plays the other quick tests under rules 5 and 6. |
 | `OneFaultyFollowerCannotMoveRecordTime`, the planted false clock | As strict. | The same false count, now in beats, and the same hour on the stamp. |
-| Tests that build the log with `keeper.NewReplica`, or follow moved names | As strict. | They still run Raft, with the same limits. |
+| Tests that build the log with `keeper.NewReplica`, or follow moved names | As strict. | The same limits. They ran Raft then, and now run signed votes unless they ask for Raft. |
 | The upgrade tests | Stricter. | They also open version 6's folders. Earlier formats must still end under exactly rules 5. |
 | `ATwinDealSpoilsNoKeepersShare` | As strict. | Only the delivery of the twin is tried again, and it must still succeed. |
 | 39 more tests left to the full run; the flipped bits' 2 quick seeds | As strict. | The full run has them all, and 60 seeds. |
@@ -97,22 +97,53 @@ A model that wrote none of them read these changes, up to 8c931624. It ran nothi
 | `DebitsGoOnAmongFarKeepers...`, `ARollingUpgrade` | As strict, by a later reader. | An order now lists the backup in their set-up, since it no longer lists itself. |
 | **Ports to signed votes,** [since made as strict](replica-tests-on-signed-votes.md#made-as-strict) | | |
 | 36 of the 42 with the same name | As strict, or stricter. | The same faults and limits. Some add six keepers. |
-| `ASuccessorThatMissedItsOwnPromotion...` | Looser. | Three keepers, of which the successor alone misses it. It was five, and two missed it. |
-| `ADamagedEntryHaltsTheKeeper...` | Looser. | The damage is there at the start. It came while the keeper ran. |
-| `ALeavingLeaderPassesOver...`, `ALeaderWhoseDiskHangs...`, `RunnerRefusesWithoutAQuorum`, `BootstrapRefusesBadMembers` | Slightly looser. | In turn: no entry is pending at the hang, any error passes for the halt, no stopped runner is asked, and Raft's reserved ID is gone. |
-| `AFollowerCausesNoElectionAndHoldsNothingUp` | Looser in depth, with more lies. | 50 rounds, not 200. The second read may take 1,100 ms, not 10. Flipped bits get one seed, not 60, and nothing checks that every sort of message was hit, or who is accused. |
-| `OneKeeperFillsNoDisk` | Looser. | It counts only committed junk, among three. Lost: a leader that commits none of it, a flood of small proposals, and a needed leader's forged backlog. |
-| `AFlawedBlockIsNotCommittedAndItsLeaderGoes` | Looser in length, with more flaws. | One block among six. The old leader stamped ahead for 300 rounds among three and five, and had to stay out. |
-| `ALeaderThatDropsProposalsBySender...` | Stricter on time, looser on sizes. | 1.5 s for large posts too, but not among three. |
-| `ALeaderThatCommitsEverythingLate...` | Stricter on time, looser by a case. | 20 s in place of 4 minutes. No leader commits all once a minute. |
-| `ReadsLoseNoTimeWithAMinority`, `ASmallProposalPassesABurst...` | Slightly looser. | A read's messages are not counted. The small proposal may come 4 MiB later. |
+| `ASuccessorThatMissedItsOwnPromotion...` | Was looser. | Three keepers, of which the successor alone misses it. It was five, and two missed it. |
+| `ADamagedEntryHaltsTheKeeper...` | Was looser. | The damage is there at the start. It came while the keeper ran. |
+| `ALeavingLeaderPassesOver...`, `ALeaderWhoseDiskHangs...`, `RunnerRefusesWithoutAQuorum`, `BootstrapRefusesBadMembers` | Were slightly looser. The last has no reserved ID to refuse. | In turn: no entry is pending at the hang, any error passes for the halt, no stopped runner is asked, and Raft's reserved ID is gone. |
+| `AFollowerCausesNoElectionAndHoldsNothingUp` | Was looser in depth, with more lies. | 50 rounds, not 200. The second read may take 1,100 ms, not 10. Flipped bits get one seed, not 60, and nothing checks that every sort of message was hit, or who is accused. |
+| `OneKeeperFillsNoDisk` | Was looser. | It counts only committed junk, among three. Lost: a leader that commits none of it, a flood of small proposals, and a needed leader's forged backlog. |
+| `AFlawedBlockIsNotCommittedAndItsLeaderGoes` | Was looser in length, with more flaws. | One block among six. The old leader stamped ahead for 300 rounds among three and five, and had to stay out. |
+| `ALeaderThatDropsProposalsBySender...` | Stricter on time; was looser on sizes. | 1.5 s for large posts too, but not among three. |
+| `ALeaderThatCommitsEverythingLate...` | Stricter on time; was looser by a case. | 20 s in place of 4 minutes. No leader commits all once a minute. |
+| `ReadsLoseNoTimeWithAMinority`, `ASmallProposalPassesABurst...` | Were slightly looser. The first still is: see below. | A read's messages are not counted. The small proposal may come 4 MiB later. |
 | `ALeaderThatDropsProposalsIsDeposed`, `...FeignsSlowness...`, `...CannotHearOrOffer...` | Stricter. | The same 6 s and 12 s, with more cases. |
 | **Earlier verdicts of "looser"** | | |
 | `knownbug.WantByChance`; a currency's code before a split figure; the thief's tag; a payout's short row, last run and taken ID; the backup's gate under rules 6, its planted bug and the wait for the false word; `--receipts` on a folder of payouts; an order repeated in another form; the operator's memory | Mended. | Each has its check again, and the mark that passed either way is deleted. |
 | `b,fra1,850`, seven quoted notes, and a fleet's column of `USD 5000` | Still looser, by design. | The first two need a total, and the column is ignored. |
 | The second key's 125%, the floods' 101% and 111%, a change among mixed releases, `startDeployed`, a late copy with no receipts, a pair's vouch for both | Still looser, by decision. | They are stated limits, or steps of the upgrade. `KeepingOthersOutOfAPoolRaisesNoPay` still bounds every flood. |
-| The host's mock of an outage | Since mended, and read by a later reader. | Notes survived it. With a crash the old limit of 98% holds under rules 6, and under rules 7 it is `TestKnownIssueACrashOfAllKeepersLosesClosingNotes`. |
+| The host's mock of an outage | Since mended, and read by a later reader. | Notes survived it. With a crash the old limit of 98% now holds under rules 6 and 7. Notes go to the disk, which the mock takes to need 20 ms. |
 | The host's three tests of its schedule; the successors of the spares' tests | Partly mended. | New tests have the notes' margin under a queue, and an unmarked claim. Still missing: the crowds' schedules with notes, an early note, a cut request, a ballot, and an unreachable keeper. |
 | Payouts after two lost mounts, a withdrawal paid by hand, and two cases of a faulty keeper | Still looser. | No test runs the command for them. The planted build comes nearest. |
 | `ALostEpochBlocksNoPlainDebit`; the message for a full list under rules 6; the largest dealing through relays | Still looser. | No test has an epoch that is lost before its credits are copied, or either of the others. |
 | The soak's planted bugs and starved hosts; `alerts_test.yml` | Still looser. | Without `-soak` the test passes unplayed. Starved hosts are documented again, but no check asks for them. The alert's two series are equal wherever they were read. |
+
+### Signed votes, pushed news and the scheduler
+
+Two more models, which wrote none of the changes, read them from the diffs and played none of these tests.
+
+- **746079c7 to 317cdcad.** 67 names of tests went: 53 have successors as strict, 9 looser ones, and 5 have no meaning now. Nine more tests or rigs were looser under the same name. The reader asked for 12 of those 18 to be restored. Six are, four are in part, and two are not.
+- **317cdcad to cd1253d5.** 17 tests are new, one is renamed and none is deleted. One check is slightly looser: the last row. This reading also took in the authors' lists of their earlier changes, which added the rows of closing posts and of the host's guards.
+
+Three doubts came to nothing. `NoCallEndsOnOneKeepersRefusal` skips the same five calls, and the limits in `midwork_test.go` are still 2 and 4 s. `keepertest.CatchUp` puts a test's clock forward by at most 7 s in one wait, which the old one crept past within its patience. Neither reader went through the swarm's and the observer's own code.
+
+| still looser, or gone | how |
+| --- | --- |
+| **Restored in part** | |
+| `APollingHostAsksFewKeepersSeldom` | 40 calls an epoch at any keepers. It was 12 at one keeper beside the home, and none at the rest. |
+| `APollingHostThatAwaitsAChallenge...` | A poll a wait by each of two paths. The far and the overloaded server are gone, and so is the check for a gap between polls, which a host under rules 6 now leaves. |
+| `ASecondPathThatFailsIsReplaced` | The frozen relay loses every packet. It used to keep its connection and hold its calls. |
+| `PausesGrowAndStayShort` | The least pause counts only between tries at one server, after 8 s. By then a client may move after every try, so the check may never apply. |
+| **Not restored** | |
+| `AnAnswerThatLiesUnreadIsNotHedged` | Gone. A process that keeps time while its reads starve now sends a copy. |
+| `LeadersThatAreAllSlow...` | It passes with no change of leader, where Raft's wanted one, as [no leader can help there](replica-tests-on-signed-votes.md#still-different). |
+| **By decision** | |
+| `KnownIssueASharedEngineBugPassesPadding` | It wanted no doubled claim paid. Its successor allows two claims' worth among 16 hosts, and 0.99 was measured. The bug is [bounded, not fixed](bonded-by-votes.md#a-bug-that-all-engines-share). A large class was not played, and its expected eight claims would fail that limit. |
+| `NoStrategyEarnsMoreThanHonestPlay` | Under a shared bug, `r²` is only an upper limit. |
+| Raft's planted bugs | All 33 of `guardsOfTheLog` and eight of the simulation's are gone. That code still runs, frozen, until a network activates rules 7. |
+| Raft's 12 known issues, and six slow tests | They run only as ports to signed votes, and five need six keepers. Raft still has those 12 bugs. |
+| `FollowersThatGetNoCopyFetchTheEntry`, `ReadsLoseNoTimeWithAMinority` | The first no longer loses the copies that the leader passes on. The second lets a read ask every keeper, where Raft asked a majority. |
+| `SlowHandshakeIsNotAbandoned` | A wholly silent server may get five dials, not one. |
+| `ClosingPostsAreCopiedOnlyWhereThereIsRoom`, `HostPostsEarlyAndRaises...` | The cases of a queue and of copies to servers alone went with their code, as did the reserve post under rules 7. |
+| The host's guard "leaving a liar" | Gone. Hosts no longer leave or name a keeper, so their tests judge pay and clocks. |
+| `history.Witness` | It looks again only at posts with no acknowledgement. The rest are left to the final record. |
+| The upgrade tests' `expectReleasedAnswers` | It wants the same bytes from each keeper, but now waits for one that is briefly out of service. |
