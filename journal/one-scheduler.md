@@ -96,3 +96,7 @@ Posts keep within the goal, and **connections still feed the overload.** Counted
 **The code hardly shrank.** `client` lost 854 lines by this change, where the review had hoped for 1,200 and the plan for 1,800. The pure package grew from 308 lines to 1,034, so 128 are really gone. We had taken the layers for the bulk. But nearly every rule in them is held by a test of a fault that was seen, and all of those came back, each now in one place.
 
 A host of a crowd holds two connections, where above 4,000 hosts a server it held one.
+
+## A call went back to the relay that it had caught
+
+Under the race detector `TestAnExportArrivesWholeBesideARelayThatCutsOrRefusesIt` failed in 6 of 20 runs. We first guessed that the honest relay was merely late. The call's steps showed otherwise. Catching the liar moved the client, and the call began to greet its new home before the liar's try had ended. That end then counted as a refusal, so the rule that sits out an election on one connection dropped the greeting, and went back to the liar. A server that was found at fault during its try no longer counts for that rule.

@@ -270,3 +270,26 @@ func TestAnUploadThatMakesProgressIsNeitherDoubledNorCut(t *testing.T) {
 		}
 	}
 }
+
+func TestACallStaysAwayFromTheServerThatItsClientHasJustFoundAtFault(t *testing.T) {
+	const liar, honest = 1, 2
+	call := NewCall[int](dawn, Terms{Servers: 2, Slowdown: 1, Patience: time.Minute, Queue: Limit, Single: true, Endless: true}, new(Memory))
+	stepsAt := func(now time.Time, event Event[int]) (steps []Step[int]) {
+		for step := call.Next(now, event); step.Do != Wait; step = call.Next(now, Event[int]{Servers: event.Servers}) {
+			steps = append(steps, step)
+			if step.Do == Drop || step.Do == Move {
+				t.Fatalf("the call leaves its new home, which it has only begun to dial: %+v", steps)
+			}
+		}
+		return steps
+	}
+	stepsAt(dawn, Event[int]{Servers: []Server[int]{{ID: liar, Connected: true}}})
+
+	// The client has moved before the try that showed the lie has ended.
+	foundAt := dawn.Add(time.Millisecond)
+	moved := []Server[int]{{ID: honest}, {ID: liar, Connected: true, FaultAt: foundAt}}
+	if steps := stepsAt(foundAt, Event[int]{Servers: moved}); len(steps) != 1 || steps[0].Do != Greet || steps[0].Server != honest {
+		t.Fatalf("the call takes the steps %+v, and does not greet its new home", steps)
+	}
+	stepsAt(foundAt.Add(time.Microsecond), Event[int]{Kind: Refused, Server: liar, Servers: moved})
+}

@@ -29,9 +29,11 @@ func (c *Call[S]) endTry() (Step[S], bool) {
 // silent is the failure of a try that the call has dropped.
 const silent = Denied + 1
 
+// refusedSince reports whether a server has refused after a time. One that the client has found at fault meanwhile does not count.
 func (c *Call[S]) refusedSince(at time.Time) bool {
-	for _, v := range c.visits {
-		if v.failure == Refused && v.failedAt.After(at) {
+	for id, v := range c.visits {
+		isAtFault := func(s Server[S]) bool { return s.ID == id && s.FaultAt.After(v.beganAt) }
+		if v.failure == Refused && v.failedAt.After(at) && !slices.ContainsFunc(c.servers, isAtFault) {
 			return true
 		}
 	}
