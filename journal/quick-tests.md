@@ -69,11 +69,11 @@ The trace also showed the storm, at 30 entries a second. A keeper whose record t
 | --- | --- |
 | Let the clock run in real time after 3 s | Keepers that are merely slow would have it run past a deadline that their test stops short of. |
 | Set it to record time at every look | Record time is nearly always a little ahead, so the clock would run for as long as any stall lasts. |
-| **Put it forward to record time once a second, by 7 s at most in one wait** | It reaches no time that the record has not, and the bound is the old one. |
+| **Put it forward to record time once a second, by 7 s at most in one wait** | It reaches no time that the record has not, but for one tick past a deadline that a keeper awaits. The bound is the old one. |
 
 That is in `keepertest.CatchUp`, so every test with such a clock has it. The upgrade tests also look at their keepers in the process while they wait, which asks them nothing.
 Twelve paused runs took 55 to 106 s before, and 54 to 77 s after, on a busy machine. None of the first twelve reached the limit of 3 minutes, so the failure itself was not repeated, only its crawl.
 
 `TestAReleasedBackupRestoresAKeeper` failed in the same run of CI, when a starved keeper went out of service between two exports. We suspected the [new client](one-scheduler.md). But the test used `At`, which makes each call once in version 6 too. It now uses `PatientlyAt`, and still wants the same bytes from each keeper.
 
-The set-up of `TestKnownIssueNoBulletinsComeWhileAChangeWaitsAndAKeeperIsDown` also failed once on a busy machine: no bulletin came while all keepers ran. Its clock stood still, so no new entry was signed. It now moves the clock while it waits. That cause is a guess, and the change has had no second reader.
+The set-up of `TestKnownIssueNoBulletinsComeWhileAChangeWaitsAndAKeeperIsDown` also failed once on a busy machine: no bulletin came while all keepers ran. Its clock stood still, so no new entry was signed. We had it move the clock while it waited, on a guess. [Certified rosters](certified-rosters.md) then made it an ordinary test, with its first set-up.
