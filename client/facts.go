@@ -14,8 +14,12 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// leastPage is the fewest facts that a sound keeper gives at once, if it has them.
-const leastPage = 64
+const (
+	// leastPage is the fewest facts that a sound keeper gives at once, if it has them.
+	leastPage = 64
+	// pageWait is how long a keeper has to fill a short page. Others are asked meanwhile.
+	pageWait = 2 * secondWait
+)
 
 // Facts yields every acceptance, verdict, resolution and settlement whose seq is
 // cursor or more, in order, once each, as they are made. It carries on across keepers
@@ -33,16 +37,11 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 		// madeTo is the furthest cursor that any keeper has shown.
 		var madeTo atomic.Uint64
 		for cursor := cursor; ; {
-			request, known := &pb.StreamFactsRequest{Cursor: cursor, Once: true}, madeTo.Swap(cursor)
+			from, known := cursor, madeTo.Swap(cursor)
 			ask := func(ctx context.Context, keeper *Client) (*pb.StreamFactsResponse, error) {
-				next, err := keeper.awaitFacts(ctx, request)
-				end := cursor + uint64(len(next.GetFacts()))
-				madeTo.Store(max(madeTo.Load(), end))
-				// Keepers agree as far as the shorter page goes. So one that gives few of the facts that are known must let others answer first.
-				if err == nil && end < min(known, cursor+leastPage) {
-					sleep(ctx, 2*secondWait)
-				}
-				return next, err
+				facts, err := keeper.awaitPage(ctx, from, min(known, from+leastPage))
+				madeTo.Store(max(madeTo.Load(), from+uint64(len(facts))))
+				return &pb.StreamFactsResponse{Facts: facts}, err
 			}
 			next, err := confirm(ctx, c, ask, need[*pb.StreamFactsResponse]{alone: alone, held: envelope.FactsWait, twoAtOnce: true})
 			if Retryable(err) && c.only == 0 {
@@ -61,8 +60,32 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 	}
 }
 
-// awaitFacts returns the first facts from a cursor on, as soon as a keeper has any.
-func (c *Client) awaitFacts(ctx context.Context, r *pb.StreamFactsRequest) (*pb.StreamFactsResponse, error) {
+// awaitPage returns one keeper's facts from a cursor on, once they reach dueTo or pageWait has passed since the first.
+// Keepers agree only as far as the shorter page goes, so one that gave few facts at once would set the reader's pace.
+// But a sound one is often a moment behind another, and must cost the reader no more than that moment.
+func (c *Client) awaitPage(ctx context.Context, cursor, dueTo uint64) ([]*pb.Fact, error) {
+	facts, keeper, err := c.awaitFacts(ctx, cursor)
+	speakers.Note(ctx, keeper)
+	if err != nil {
+		return nil, err
+	}
+	filling, stop := context.WithCancel(ctx)
+	defer stop()
+	defer time.AfterFunc(pageWait, stop).Stop()
+	for cursor+uint64(len(facts)) < dueTo && filling.Err() == nil {
+		rest, giver, err := c.awaitFacts(filling, cursor+uint64(len(facts)))
+		if err == nil && giver == keeper {
+			facts = slices.Concat(facts, rest)
+		} else {
+			<-filling.Done()
+		}
+	}
+	return facts, nil
+}
+
+// awaitFacts returns the first facts from a cursor on, as soon as a keeper has any, and that keeper.
+func (c *Client) awaitFacts(ctx context.Context, cursor uint64) (_ []*pb.Fact, keeper uint64, _ error) {
+	r := &pb.StreamFactsRequest{Cursor: cursor, Once: true}
 	for {
 		pause := time.After(firstRound)
 		next, keeper, err := whoAnswers(ctx, c, func(ctx context.Context, c *Client) (*pb.StreamFactsResponse, error) {
@@ -72,8 +95,7 @@ func (c *Client) awaitFacts(ctx context.Context, r *pb.StreamFactsRequest) (*pb.
 			})
 		})
 		if err != nil || len(next.GetFacts()) > 0 {
-			speakers.Note(ctx, keeper)
-			return next, err
+			return next.GetFacts(), keeper, err
 		}
 		<-pause
 	}

@@ -168,3 +168,26 @@ func TestAKeeperThatGivesFactsOneByOneSlowsNoReader(t *testing.T) {
 		}
 	})
 }
+
+func TestASoundKeeperThatLagsDelaysFactsByNoMoreThanItsLag(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		const facts, lag = 2 * leastPage, 5 * tricklePause
+		c, ahead, behind := liarFirst(t)
+		ahead.tricklesFacts(2 * facts)
+		time.Sleep(lag)
+		start := time.Now()
+		for _, m := range behind {
+			m.tricklesFacts(2 * facts)
+		}
+		for fact, err := range c.Facts(t.Context(), 0) {
+			seq := must[*pb.Fact](t)(fact, err).GetSeq()
+			// A page waits for all that the first keeper had when it was asked.
+			if late := time.Since(start) - time.Duration(seq+1)*tricklePause; late > lag+tricklePause {
+				t.Fatalf("fact %d comes %v after all keepers had it, in virtual time", seq, late)
+			}
+			if seq == facts-1 {
+				break
+			}
+		}
+	})
+}
