@@ -20,6 +20,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Closing notes](closing-notes.md) | A host's last raises go to every keeper, and count if two held them at the deadline. |
 | [Bulletins](bulletins.md) | Every keeper signs what each entry did, so answers and news prove themselves. |
 | [Pushed news](pushed-news.md) | A host hears the epoch from streams, asks two keepers for its standing, and checks nothing afterwards. |
+| [Short pages of facts](short-pages-of-facts.md) | A keeper that is a moment behind fills its page, and no longer costs a reader a second. |
 | [One way to confirm](one-confirm.md) | One function asks keepers in turn, then all, until enough agree. |
 | [One scheduler owns a call](one-scheduler.md) | One pure state machine in place of five layers of retries, and why a crowd's post waits ten times as long as designed. |
 | [A crowd at the servers](a-crowd-at-the-servers.md) | One loop pushes bulletins, notes get no answer, idle relays probe seldom, and what 24,000 hosts then cost. |

@@ -44,7 +44,7 @@ Both waits grow by 0.2 ms for each host of the network. Otherwise a crowd that i
 ## Wrong guesses
 
 - **A carried question was counted for the keeper that it named.** Calls for proofs are not carried, so the carrier's own refusal passed for a second keeper's. An opinion now counts only for the keeper that has signed it, or whose own connection brought it.
-- **Polls let one keeper slow a reader in a new way.** Pages agree as far as the shorter goes, so a keeper that gave one fact at a time held 2,000 facts up for 400 s. A page that is shorter than the facts known to exist now waits a second for others.
+- **Polls let one keeper slow a reader in a new way.** Pages agree as far as the shorter goes, so a keeper that gave one fact at a time held 2,000 facts up for 400 s. A page that is shorter than the facts known to exist then waited a second for others, which [hit sound keepers too](short-pages-of-facts.md).
 - **Two keepers that were aligned settled any question.** The check before a debit needs four, and had never been dated before. So a debit was sent with three of five up, though it was still not confirmed. Only a slow test of the command showed it.
 - **The gist of a standing that a liar left out was a panic.** The walk of every false field found it on its first run.
 

@@ -22,5 +22,5 @@ The floors count trips of 40 ms: three, four with a site lost, and six after 500
 - **The burst is bound by the one machine.** Six keepers need 28.5 s of 32 cores, which is 0.9 s, and the load takes cores too. A keeper spends 47 µs on a post, as it did on Raft. In a profile of 40,000 posts on a busy machine, signatures were three fifths of that and the engine under a twentieth.
 - **That work starts late.** A keeper lets in 1,024 posts more than finished in the last second, so over these links it takes four or five commits to reach its share of 16,700. A larger first flight is the next thing to try. It has not been measured.
 - **A freeze leaves a backlog.** Posts pile up for 0.75 s, and their signatures are checked only once they are committed. Checking a batch while it waits in the pool would hide that.
-- **The scenario loses a whole second in two runs of three,** for all claims alike. In virtual time it takes 60 ms, so a timer fires only under load. That has not been traced: hosts, clients and keepers all changed in between.
+- **The scenario loses a whole second in two runs of three,** for all claims alike. In virtual time it takes 60 ms, so a timer fires only under load. It was [a pause in the reader of facts](short-pages-of-facts.md), and is gone.
 - With a site lost, a few posts take one trip more. That has not been traced either.
