@@ -72,7 +72,7 @@ Gone are the races of status calls, the timing of one against another, and both 
 
 Posts keep within the goal, and **connections still feed the overload.** Counted by cause, most dials were for streams: a new one gets 5 s for its handshake and the clocks, fails, and has its path replaced. Pacing that showed no gain through the noise, so it is only in `experiments/paced-paths`. It should be tried on an idle machine.
 
-**A cold start is the same trouble.** At `c70ebc0b`, on idle cores, 24,000 hosts took 17 to 22 s to connect to relays on four cores, and made 5.3 to 6.2 connections each, where two are needed. At `f6a34680` it was 3.6 to 3.9. And 60,000 hosts with their keepers on four cores gave no result in 150 s, so the goal of 54,000 openings by the midpoint is not met. Neither was traced. The scheduler's own gain in a crowd was not measured.
+**A cold start is the same trouble.** At `c70ebc0b`, on idle cores, 24,000 hosts took 17 to 22 s to connect to relays on four cores, and made 5.3 to 6.2 connections each, where two are needed. At `f6a34680` it was 3.6 to 3.9. And 60,000 hosts with their keepers on four cores gave no result in 150 s, so the goal of 54,000 openings by the midpoint is not met. [Both were traced later](slow-is-not-dead.md). The scheduler's own gain in a crowd was not measured.
 
 ## Two known issues
 
