@@ -30,7 +30,20 @@ A page is joined only from one keeper's answers, so that it stays that keeper's 
 
 Five runs cannot show that a rare stall is gone. `TestASoundKeeperThatLagsDelaysFactsByNoMoreThanItsLag` makes it every time, with keepers 100 ms apart: it failed with a fact 483 ms late.
 
-**The scenario is still about 0.1 s slower than at f0e808ab.** That part has another cause.
+## What is left
+
+Three more runs in turns, on a machine whose other tenants took more time. `capacity` had a validation phase of 20 s in place of 50.
+
+| | f0e808ab | 5aba78d4 |
+| --- | --- | --- |
+| `kestrel`: p99, s | 0.42, 0.46, 0.43 | **0.49, 0.64, 0.58** |
+| p99 of the claims' openings, s | 0.32, 0.35, 0.34 | 0.44, 0.58, 0.52 |
+| keepers' CPU a claim, ms | 1.68, 1.60, 1.55 | 1.91, 2.21, 2.17 |
+| `capacity`: p99, s | 2.69, 2.48, 3.10 | 2.69, 3.21, 2.52 |
+| keepers' CPU a claim, ms | 1.58, 1.47, 1.72 | 1.57, 1.67, 1.46 |
+
+`capacity` is level. **`kestrel` is still about 0.15 s slower, so it misses its goal.** The time goes before the claims are opened, and keepers spend a third more on each. That has not been profiled.
+The first suspect is that a host now hears of the seal and then asks two keepers for its seat.
 
 ## Wrong guesses
 
