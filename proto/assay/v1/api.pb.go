@@ -132,7 +132,9 @@ type Standing struct {
 	// A takeover of its owner waits for its delay, or a change of that owner's recovery key does.
 	OwnerChanging bool `protobuf:"varint,60,opt,name=owner_changing,json=ownerChanging,proto3" json:"owner_changing,omitempty"`
 	// The log entry in which its owner last gave it an allowance, if that came after its goodbye and so outlasts it.
-	FundedIn      uint64 `protobuf:"varint,60001,opt,name=funded_in,json=fundedIn,proto3" json:"funded_in,omitempty"`
+	FundedIn uint64 `protobuf:"varint,60001,opt,name=funded_in,json=fundedIn,proto3" json:"funded_in,omitempty"`
+	// Its own ban or its owner's, with the key that it is on.
+	Ban           *Ban `protobuf:"bytes,70800,opt,name=ban,proto3" json:"ban,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +237,13 @@ func (x *Standing) GetFundedIn() uint64 {
 		return x.FundedIn
 	}
 	return 0
+}
+
+func (x *Standing) GetBan() *Ban {
+	if x != nil {
+		return x.Ban
+	}
+	return nil
 }
 
 type WatchResponse struct {
@@ -4075,7 +4084,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x04host\x18\x03 \x01(\fR\x04host\x12)\n" +
 	"\x10known_generation\x18\x04 \x01(\x04R\x0fknownGeneration\x12\x14\n" +
 	"\x05rules\x18\x05 \x01(\rR\x05rules\x12!\n" +
-	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\"\xb2\x02\n" +
+	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\"\xd5\x02\n" +
 	"\bStanding\x12+\n" +
 	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -4087,7 +4096,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\aleaving\x18\a \x01(\bR\aleaving\x12\x12\n" +
 	"\x04pace\x18\b \x01(\x04R\x04pace\x12%\n" +
 	"\x0eowner_changing\x18< \x01(\bR\rownerChanging\x12\x1d\n" +
-	"\tfunded_in\x18\xe1\xd4\x03 \x01(\x04R\bfundedIn\"\xaf\x02\n" +
+	"\tfunded_in\x18\xe1\xd4\x03 \x01(\x04R\bfundedIn\x12!\n" +
+	"\x03ban\x18\x90\xa9\x04 \x01(\v2\r.assay.v1.BanR\x03ban\"\xaf\x02\n" +
 	"\rWatchResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12.\n" +
@@ -4475,176 +4485,178 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*NetworkStatus_Report)(nil),    // 60: assay.v1.NetworkStatus.Report
 	(*Account)(nil),                 // 61: assay.v1.Account
 	(*Seat)(nil),                    // 62: assay.v1.Seat
-	(*Epoch)(nil),                   // 63: assay.v1.Epoch
-	(*Roster)(nil),                  // 64: assay.v1.Roster
-	(*RelayList)(nil),               // 65: assay.v1.RelayList
-	(*Claim)(nil),                   // 66: assay.v1.Claim
-	(*Acknowledgement)(nil),         // 67: assay.v1.Acknowledgement
-	(*Opening)(nil),                 // 68: assay.v1.Opening
-	(*Ballot)(nil),                  // 69: assay.v1.Ballot
-	(*Receipt)(nil),                 // 70: assay.v1.Receipt
-	(*Goodbye)(nil),                 // 71: assay.v1.Goodbye
-	(*Instruction)(nil),             // 72: assay.v1.Instruction
-	(*Enrolment)(nil),               // 73: assay.v1.Enrolment
-	(*Order)(nil),                   // 74: assay.v1.Order
-	(*OwnerOrder)(nil),              // 75: assay.v1.OwnerOrder
-	(*Finding)(nil),                 // 76: assay.v1.Finding
-	(*Keeper)(nil),                  // 77: assay.v1.Keeper
-	(*Backup)(nil),                  // 78: assay.v1.Backup
-	(*Succession)(nil),              // 79: assay.v1.Succession
-	(*AsOf)(nil),                    // 80: assay.v1.AsOf
-	(*Fact)(nil),                    // 81: assay.v1.Fact
-	(*HostRecord)(nil),              // 82: assay.v1.HostRecord
-	(*Line)(nil),                    // 83: assay.v1.Line
-	(*Figures)(nil),                 // 84: assay.v1.Figures
-	(*OrderSummary)(nil),            // 85: assay.v1.OrderSummary
-	(*PastOrder)(nil),               // 86: assay.v1.PastOrder
-	(*Cutoff)(nil),                  // 87: assay.v1.Cutoff
-	(*Class)(nil),                   // 88: assay.v1.Class
-	(*Network)(nil),                 // 89: assay.v1.Network
-	(*Checkpoint)(nil),              // 90: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 91: assay.v1.Entry
+	(*Ban)(nil),                     // 63: assay.v1.Ban
+	(*Epoch)(nil),                   // 64: assay.v1.Epoch
+	(*Roster)(nil),                  // 65: assay.v1.Roster
+	(*RelayList)(nil),               // 66: assay.v1.RelayList
+	(*Claim)(nil),                   // 67: assay.v1.Claim
+	(*Acknowledgement)(nil),         // 68: assay.v1.Acknowledgement
+	(*Opening)(nil),                 // 69: assay.v1.Opening
+	(*Ballot)(nil),                  // 70: assay.v1.Ballot
+	(*Receipt)(nil),                 // 71: assay.v1.Receipt
+	(*Goodbye)(nil),                 // 72: assay.v1.Goodbye
+	(*Instruction)(nil),             // 73: assay.v1.Instruction
+	(*Enrolment)(nil),               // 74: assay.v1.Enrolment
+	(*Order)(nil),                   // 75: assay.v1.Order
+	(*OwnerOrder)(nil),              // 76: assay.v1.OwnerOrder
+	(*Finding)(nil),                 // 77: assay.v1.Finding
+	(*Keeper)(nil),                  // 78: assay.v1.Keeper
+	(*Backup)(nil),                  // 79: assay.v1.Backup
+	(*Succession)(nil),              // 80: assay.v1.Succession
+	(*AsOf)(nil),                    // 81: assay.v1.AsOf
+	(*Fact)(nil),                    // 82: assay.v1.Fact
+	(*HostRecord)(nil),              // 83: assay.v1.HostRecord
+	(*Line)(nil),                    // 84: assay.v1.Line
+	(*Figures)(nil),                 // 85: assay.v1.Figures
+	(*OrderSummary)(nil),            // 86: assay.v1.OrderSummary
+	(*PastOrder)(nil),               // 87: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 88: assay.v1.Cutoff
+	(*Class)(nil),                   // 89: assay.v1.Class
+	(*Network)(nil),                 // 90: assay.v1.Network
+	(*Checkpoint)(nil),              // 91: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 92: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	61,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
 	62,  // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	63,  // 2: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
-	1,   // 3: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	64,  // 4: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	65,  // 5: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
-	66,  // 6: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	67,  // 7: assay.v1.PostClaimResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	66,  // 8: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
-	68,  // 9: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	67,  // 10: assay.v1.PostOpeningResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	69,  // 11: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	70,  // 12: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	67,  // 13: assay.v1.PostBallotResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	71,  // 14: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	72,  // 15: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
-	73,  // 16: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
-	74,  // 17: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	75,  // 18: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
-	18,  // 19: assay.v1.PostOrderRequest.recall:type_name -> assay.v1.OrderRecall
-	76,  // 20: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	63,  // 21: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	64,  // 22: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	64,  // 23: assay.v1.GetStatusResponse.ordered:type_name -> assay.v1.Roster
-	77,  // 24: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	78,  // 25: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	63,  // 26: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	60,  // 27: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	60,  // 28: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	79,  // 29: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	80,  // 30: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
-	63,  // 31: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	80,  // 32: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 33: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
-	61,  // 34: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	80,  // 35: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 36: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	61,  // 37: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	80,  // 38: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 39: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
-	81,  // 40: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	81,  // 41: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	81,  // 42: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	80,  // 43: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 44: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
-	38,  // 45: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	80,  // 46: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 47: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
-	82,  // 48: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	80,  // 49: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 50: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
-	82,  // 51: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	80,  // 52: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 53: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
-	82,  // 54: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	80,  // 55: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 56: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
-	83,  // 57: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	80,  // 58: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 59: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
-	84,  // 60: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
-	80,  // 61: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
-	80,  // 62: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
-	85,  // 63: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
-	80,  // 64: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 65: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	61,  // 66: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	86,  // 67: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	87,  // 68: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	88,  // 69: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	89,  // 70: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	90,  // 71: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	91,  // 72: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	63,  // 73: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	81,  // 74: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	82,  // 75: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	90,  // 76: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	58,  // 77: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	57,  // 78: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
-	25,  // 79: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,   // 80: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,   // 81: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,   // 82: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
-	7,   // 83: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	9,   // 84: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	11,  // 85: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	17,  // 86: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13,  // 87: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	15,  // 88: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	20,  // 89: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	22,  // 90: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	24,  // 91: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	29,  // 92: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	31,  // 93: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	33,  // 94: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	35,  // 95: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	37,  // 96: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	40,  // 97: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	42,  // 98: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	44,  // 99: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	46,  // 100: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	48,  // 101: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	50,  // 102: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
-	52,  // 103: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
-	54,  // 104: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	56,  // 105: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	27,  // 106: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,   // 107: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,   // 108: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,   // 109: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
-	8,   // 110: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	10,  // 111: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	12,  // 112: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	19,  // 113: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14,  // 114: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	16,  // 115: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	21,  // 116: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	23,  // 117: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	25,  // 118: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	30,  // 119: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	32,  // 120: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	34,  // 121: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	36,  // 122: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	39,  // 123: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	41,  // 124: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	43,  // 125: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	45,  // 126: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	47,  // 127: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	49,  // 128: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	51,  // 129: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
-	53,  // 130: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
-	55,  // 131: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	59,  // 132: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	28,  // 133: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	107, // [107:134] is the sub-list for method output_type
-	80,  // [80:107] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	63,  // 2: assay.v1.Standing.ban:type_name -> assay.v1.Ban
+	64,  // 3: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	1,   // 4: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
+	65,  // 5: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	66,  // 6: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
+	67,  // 7: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	68,  // 8: assay.v1.PostClaimResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	67,  // 9: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
+	69,  // 10: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	68,  // 11: assay.v1.PostOpeningResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	70,  // 12: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	71,  // 13: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	68,  // 14: assay.v1.PostBallotResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	72,  // 15: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	73,  // 16: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
+	74,  // 17: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
+	75,  // 18: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	76,  // 19: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	18,  // 20: assay.v1.PostOrderRequest.recall:type_name -> assay.v1.OrderRecall
+	77,  // 21: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	64,  // 22: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	65,  // 23: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	65,  // 24: assay.v1.GetStatusResponse.ordered:type_name -> assay.v1.Roster
+	78,  // 25: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	79,  // 26: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	64,  // 27: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	60,  // 28: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	60,  // 29: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	80,  // 30: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	81,  // 31: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
+	64,  // 32: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	81,  // 33: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 34: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
+	61,  // 35: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	81,  // 36: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 37: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	61,  // 38: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	81,  // 39: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 40: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
+	82,  // 41: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	82,  // 42: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	82,  // 43: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	81,  // 44: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 45: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
+	38,  // 46: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	81,  // 47: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 48: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
+	83,  // 49: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	81,  // 50: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 51: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
+	83,  // 52: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	81,  // 53: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 54: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
+	83,  // 55: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	81,  // 56: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 57: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
+	84,  // 58: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	81,  // 59: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 60: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
+	85,  // 61: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	81,  // 62: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
+	81,  // 63: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
+	86,  // 64: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	81,  // 65: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 66: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	61,  // 67: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	87,  // 68: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	88,  // 69: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	89,  // 70: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	90,  // 71: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	91,  // 72: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	92,  // 73: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	64,  // 74: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	82,  // 75: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	83,  // 76: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	91,  // 77: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	58,  // 78: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	57,  // 79: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
+	25,  // 80: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,   // 81: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,   // 82: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,   // 83: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
+	7,   // 84: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	9,   // 85: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	11,  // 86: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	17,  // 87: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13,  // 88: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	15,  // 89: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	20,  // 90: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	22,  // 91: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	24,  // 92: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	29,  // 93: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	31,  // 94: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	33,  // 95: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	35,  // 96: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	37,  // 97: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	40,  // 98: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	42,  // 99: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	44,  // 100: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	46,  // 101: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	48,  // 102: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	50,  // 103: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	52,  // 104: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	54,  // 105: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	56,  // 106: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	27,  // 107: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,   // 108: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,   // 109: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,   // 110: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
+	8,   // 111: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	10,  // 112: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	12,  // 113: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	19,  // 114: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14,  // 115: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	16,  // 116: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	21,  // 117: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	23,  // 118: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	25,  // 119: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	30,  // 120: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	32,  // 121: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	34,  // 122: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	36,  // 123: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	39,  // 124: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	41,  // 125: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	43,  // 126: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	45,  // 127: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	47,  // 128: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	49,  // 129: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	51,  // 130: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	53,  // 131: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	55,  // 132: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	59,  // 133: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	28,  // 134: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	108, // [108:135] is the sub-list for method output_type
+	81,  // [81:108] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }

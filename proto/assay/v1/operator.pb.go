@@ -382,7 +382,9 @@ type ListAccountsRequest struct {
 	// Lists the accounts that have a payout address instead, or wait for one.
 	WithAddress bool `protobuf:"varint,80,opt,name=with_address,json=withAddress,proto3" json:"with_address,omitempty"`
 	// Lists every account instead.
-	All           bool  `protobuf:"varint,70,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,70,opt,name=all,proto3" json:"all,omitempty"`
+	// Lists the accounts that have a ban instead.
+	WithBan       bool  `protobuf:"varint,70800,opt,name=with_ban,json=withBan,proto3" json:"with_ban,omitempty"`
 	AsOf          *AsOf `protobuf:"bytes,60100,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -456,6 +458,13 @@ func (x *ListAccountsRequest) GetWithAddress() bool {
 func (x *ListAccountsRequest) GetAll() bool {
 	if x != nil {
 		return x.All
+	}
+	return false
+}
+
+func (x *ListAccountsRequest) GetWithBan() bool {
+	if x != nil {
+		return x.WithBan
 	}
 	return false
 }
@@ -1814,7 +1823,7 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\x129\n" +
 	"\faddress_keys\x18\xb8\xa4\x04 \x03(\v2\x14.assay.v1.AddressKeyR\vaddressKeys\x12!\n" +
 	"\vreset_peaks\x18\xf0\xa2\x04 \x03(\tR\n" +
-	"resetPeaks\"\xe8\x01\n" +
+	"resetPeaks\"\x85\x02\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1822,7 +1831,8 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x05owner\x18< \x01(\tR\x05owner\x12#\n" +
 	"\rwith_earnings\x18= \x01(\bR\fwithEarnings\x12!\n" +
 	"\fwith_address\x18P \x01(\bR\vwithAddress\x12\x10\n" +
-	"\x03all\x18F \x01(\bR\x03all\x12%\n" +
+	"\x03all\x18F \x01(\bR\x03all\x12\x1b\n" +
+	"\bwith_ban\x18\x90\xa9\x04 \x01(\bR\awithBan\x12%\n" +
 	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\x8c\x02\n" +
 	"\x14ListAccountsResponse\x12-\n" +
 	"\baccounts\x18\x01 \x03(\v2\x11.assay.v1.AccountR\baccounts\x12&\n" +

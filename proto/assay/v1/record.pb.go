@@ -226,20 +226,23 @@ const (
 	Right_RIGHT_LEASE Right = 50
 	// Order.freeze, but not thaw.
 	Right_RIGHT_FREEZE Right = 80
+	// Order.bans and Order.unbans.
+	Right_RIGHT_BAN Right = 70800
 )
 
 // Enum value maps for Right.
 var (
 	Right_name = map[int32]string{
-		0:  "RIGHT_UNSPECIFIED",
-		1:  "RIGHT_DEPOSIT",
-		2:  "RIGHT_REWARD",
-		3:  "RIGHT_DEBIT",
-		4:  "RIGHT_NAME",
-		5:  "RIGHT_HOLD",
-		6:  "RIGHT_APPROVE",
-		50: "RIGHT_LEASE",
-		80: "RIGHT_FREEZE",
+		0:     "RIGHT_UNSPECIFIED",
+		1:     "RIGHT_DEPOSIT",
+		2:     "RIGHT_REWARD",
+		3:     "RIGHT_DEBIT",
+		4:     "RIGHT_NAME",
+		5:     "RIGHT_HOLD",
+		6:     "RIGHT_APPROVE",
+		50:    "RIGHT_LEASE",
+		80:    "RIGHT_FREEZE",
+		70800: "RIGHT_BAN",
 	}
 	Right_value = map[string]int32{
 		"RIGHT_UNSPECIFIED": 0,
@@ -251,6 +254,7 @@ var (
 		"RIGHT_APPROVE":     6,
 		"RIGHT_LEASE":       50,
 		"RIGHT_FREEZE":      80,
+		"RIGHT_BAN":         70800,
 	}
 )
 
@@ -1646,7 +1650,9 @@ type Account struct {
 	// The class of its claim in the open epoch, or else of its last accepted one. Empty for the main class.
 	Class string `protobuf:"bytes,140,opt,name=class,proto3" json:"class,omitempty"`
 	// The last epoch, from rules 7 on, in which it had wrong votes.
-	MisledEpoch   uint64 `protobuf:"varint,70600,opt,name=misled_epoch,json=misledEpoch,proto3" json:"misled_epoch,omitempty"`
+	MisledEpoch uint64 `protobuf:"varint,70600,opt,name=misled_epoch,json=misledEpoch,proto3" json:"misled_epoch,omitempty"`
+	// An owner's bans all its machines too.
+	Ban           *Ban `protobuf:"bytes,70800,opt,name=ban,proto3" json:"ban,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1821,6 +1827,86 @@ func (x *Account) GetMisledEpoch() uint64 {
 	return 0
 }
 
+func (x *Account) GetBan() *Ban {
+	if x != nil {
+		return x.Ban
+	}
+	return nil
+}
+
+// The operator's word that a host, or an owner's machines, may have no claims or weight.
+type Ban struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only in an order.
+	Key []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// 1 to 200 bytes with no control character. It is public.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The first settlement from this time on ends it. 0 is never.
+	Until int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	// The first epoch in which no claim counts. An order leaves this out.
+	FromEpoch     uint64 `protobuf:"varint,4,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ban) Reset() {
+	*x = Ban{}
+	mi := &file_assay_v1_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ban) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ban) ProtoMessage() {}
+
+func (x *Ban) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ban.ProtoReflect.Descriptor instead.
+func (*Ban) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Ban) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Ban) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Ban) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Ban) GetFromEpoch() uint64 {
+	if x != nil {
+		return x.FromEpoch
+	}
+	return 0
+}
+
 // What excuses a host from claiming, and what that has kept for it.
 type Absence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1839,7 +1925,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1937,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[11]
+	mi := &file_assay_v1_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1950,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Absence) GetLeasedUntil() uint64 {
@@ -1914,7 +2000,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2012,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[12]
+	mi := &file_assay_v1_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2025,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lease) GetHost() []byte {
@@ -1976,7 +2062,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2074,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2087,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Totals) GetCredited() uint64 {
@@ -2094,7 +2180,7 @@ type PastOrder struct {
 
 func (x *PastOrder) Reset() {
 	*x = PastOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2192,7 @@ func (x *PastOrder) String() string {
 func (*PastOrder) ProtoMessage() {}
 
 func (x *PastOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2205,7 @@ func (x *PastOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastOrder.ProtoReflect.Descriptor instead.
 func (*PastOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PastOrder) GetId() string {
@@ -2183,7 +2269,7 @@ type Cutoff struct {
 
 func (x *Cutoff) Reset() {
 	*x = Cutoff{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2281,7 @@ func (x *Cutoff) String() string {
 func (*Cutoff) ProtoMessage() {}
 
 func (x *Cutoff) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2294,7 @@ func (x *Cutoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cutoff.ProtoReflect.Descriptor instead.
 func (*Cutoff) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cutoff) GetSubject() string {
@@ -2250,7 +2336,7 @@ type TableOrigin struct {
 
 func (x *TableOrigin) Reset() {
 	*x = TableOrigin{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2348,7 @@ func (x *TableOrigin) String() string {
 func (*TableOrigin) ProtoMessage() {}
 
 func (x *TableOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2361,7 @@ func (x *TableOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
 func (*TableOrigin) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TableOrigin) GetParams() *Params {
@@ -2321,7 +2407,7 @@ type Class struct {
 
 func (x *Class) Reset() {
 	*x = Class{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2419,7 @@ func (x *Class) String() string {
 func (*Class) ProtoMessage() {}
 
 func (x *Class) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2432,7 @@ func (x *Class) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Class.ProtoReflect.Descriptor instead.
 func (*Class) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Class) GetName() string {
@@ -2446,7 +2532,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2544,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2557,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -2724,7 +2810,7 @@ type ListedBackup struct {
 
 func (x *ListedBackup) Reset() {
 	*x = ListedBackup{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2822,7 @@ func (x *ListedBackup) String() string {
 func (*ListedBackup) ProtoMessage() {}
 
 func (x *ListedBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2835,7 @@ func (x *ListedBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedBackup.ProtoReflect.Descriptor instead.
 func (*ListedBackup) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListedBackup) GetId() uint64 {
@@ -2789,7 +2875,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2887,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2900,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -2894,7 +2980,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2992,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3005,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -3007,7 +3093,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3105,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3118,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -3116,7 +3202,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3214,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3227,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -3185,7 +3271,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3283,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3296,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -3319,7 +3405,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3417,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3430,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -3420,7 +3506,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3518,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3531,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -3520,7 +3606,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3618,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3631,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -3630,7 +3716,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3642,7 +3728,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +3741,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -3690,7 +3776,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3788,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3801,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Join) GetKeeper() uint64 {
@@ -3746,7 +3832,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3844,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3857,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Dealing) GetOldCommits() [][]byte {
@@ -3806,7 +3892,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3818,7 +3904,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3917,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Escrow) GetKeeper() uint64 {
@@ -3859,7 +3945,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3957,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +3970,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Confirmation) GetKeeper() uint64 {
@@ -3917,7 +4003,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +4015,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3942,7 +4028,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Heartbeat) GetSince() int64 {
@@ -3989,7 +4075,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4087,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4100,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Notes) GetKeeper() uint64 {
@@ -4067,7 +4153,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +4165,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +4178,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Closing) GetEpoch() uint64 {
@@ -4141,7 +4227,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4153,7 +4239,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4166,7 +4252,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -4196,7 +4282,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4294,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4307,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -4262,7 +4348,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4360,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4373,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -4355,7 +4441,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4453,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4466,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -4495,14 +4581,17 @@ type Order struct {
 	// Leaves "operator key", "recovery" or "class NAME" as it stands, and so voids the earlier orders that would change it.
 	Keeps string `protobuf:"bytes,60001,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	// Is added to Checkpoint.address_keys.
-	AddressKey    *AddressKey `protobuf:"bytes,70200,opt,name=address_key,json=addressKey,proto3" json:"address_key,omitempty"`
+	AddressKey *AddressKey `protobuf:"bytes,70200,opt,name=address_key,json=addressKey,proto3" json:"address_key,omitempty"`
+	// Each replaces the ban of its account, or lifts it at once. Together they have at most 1,000 keys, none twice, and go with no transfer.
+	Bans          []*Ban   `protobuf:"bytes,70800,rep,name=bans,proto3" json:"bans,omitempty"`
+	Unbans        [][]byte `protobuf:"bytes,70801,rep,name=unbans,proto3" json:"unbans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4514,7 +4603,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4527,7 +4616,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Order) GetId() string {
@@ -4803,6 +4892,20 @@ func (x *Order) GetAddressKey() *AddressKey {
 	return nil
 }
 
+func (x *Order) GetBans() []*Ban {
+	if x != nil {
+		return x.Bans
+	}
+	return nil
+}
+
+func (x *Order) GetUnbans() [][]byte {
+	if x != nil {
+		return x.Unbans
+	}
+	return nil
+}
+
 // The operator's choice of rules.
 type Upgrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4816,7 +4919,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4828,7 +4931,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4841,7 +4944,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Upgrade) GetVersion() uint32 {
@@ -4871,7 +4974,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4883,7 +4986,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4896,7 +4999,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Readiness) GetKeeper() uint64 {
@@ -4942,7 +5045,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5057,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5070,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Grant) GetKey() []byte {
@@ -5033,7 +5136,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5045,7 +5148,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5058,7 +5161,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Spending) GetHour() uint64 {
@@ -5095,7 +5198,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5107,7 +5210,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5120,7 +5223,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Usage) GetKey() []byte {
@@ -5160,7 +5263,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5172,7 +5275,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5185,7 +5288,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecoveryKey) GetKey() []byte {
@@ -5240,7 +5343,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5252,7 +5355,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5265,7 +5368,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Recovery) GetKey() *RecoveryKey {
@@ -5321,7 +5424,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5333,7 +5436,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5346,7 +5449,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RecoveryStep) GetAppoint() *RecoveryKey {
@@ -5396,7 +5499,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5408,7 +5511,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5421,7 +5524,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -5449,7 +5552,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5461,7 +5564,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5474,7 +5577,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -5508,7 +5611,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5520,7 +5623,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5533,7 +5636,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -5618,7 +5721,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5630,7 +5733,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5643,7 +5746,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -5777,7 +5880,7 @@ type MachineChange struct {
 
 func (x *MachineChange) Reset() {
 	*x = MachineChange{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5789,7 +5892,7 @@ func (x *MachineChange) String() string {
 func (*MachineChange) ProtoMessage() {}
 
 func (x *MachineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5802,7 +5905,7 @@ func (x *MachineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
 func (*MachineChange) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MachineChange) GetMachine() []byte {
@@ -5842,7 +5945,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5854,7 +5957,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5867,7 +5970,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Token) GetKey() []byte {
@@ -5920,7 +6023,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5932,7 +6035,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5945,7 +6048,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Enrolment) GetEpoch() uint64 {
@@ -6032,7 +6135,7 @@ type Payee struct {
 
 func (x *Payee) Reset() {
 	*x = Payee{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6044,7 +6147,7 @@ func (x *Payee) String() string {
 func (*Payee) ProtoMessage() {}
 
 func (x *Payee) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6057,7 +6160,7 @@ func (x *Payee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payee.ProtoReflect.Descriptor instead.
 func (*Payee) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Payee) GetAddress() string {
@@ -6151,7 +6254,7 @@ type EncryptedAddress struct {
 
 func (x *EncryptedAddress) Reset() {
 	*x = EncryptedAddress{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6163,7 +6266,7 @@ func (x *EncryptedAddress) String() string {
 func (*EncryptedAddress) ProtoMessage() {}
 
 func (x *EncryptedAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6176,7 +6279,7 @@ func (x *EncryptedAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncryptedAddress.ProtoReflect.Descriptor instead.
 func (*EncryptedAddress) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EncryptedAddress) GetKeyNumber() uint64 {
@@ -6215,7 +6318,7 @@ type AddressKey struct {
 
 func (x *AddressKey) Reset() {
 	*x = AddressKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6227,7 +6330,7 @@ func (x *AddressKey) String() string {
 func (*AddressKey) ProtoMessage() {}
 
 func (x *AddressKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6240,7 +6343,7 @@ func (x *AddressKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressKey.ProtoReflect.Descriptor instead.
 func (*AddressKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AddressKey) GetNumber() uint64 {
@@ -6281,7 +6384,7 @@ type SecretCopy struct {
 
 func (x *SecretCopy) Reset() {
 	*x = SecretCopy{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6293,7 +6396,7 @@ func (x *SecretCopy) String() string {
 func (*SecretCopy) ProtoMessage() {}
 
 func (x *SecretCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6306,7 +6409,7 @@ func (x *SecretCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretCopy.ProtoReflect.Descriptor instead.
 func (*SecretCopy) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SecretCopy) GetReader() []byte {
@@ -6334,7 +6437,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6346,7 +6449,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6359,7 +6462,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -6401,7 +6504,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6413,7 +6516,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6426,7 +6529,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -6523,7 +6626,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6535,7 +6638,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6548,7 +6651,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -6860,7 +6963,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6872,7 +6975,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6885,7 +6988,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -6928,7 +7031,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6940,7 +7043,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6953,7 +7056,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -7010,7 +7113,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7022,7 +7125,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7035,7 +7138,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -7076,7 +7179,7 @@ type SealedClass struct {
 
 func (x *SealedClass) Reset() {
 	*x = SealedClass{}
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7088,7 +7191,7 @@ func (x *SealedClass) String() string {
 func (*SealedClass) ProtoMessage() {}
 
 func (x *SealedClass) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7101,7 +7204,7 @@ func (x *SealedClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
 func (*SealedClass) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SealedClass) GetName() string {
@@ -7174,7 +7277,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7186,7 +7289,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7199,7 +7302,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -7332,7 +7435,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7344,7 +7447,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7357,7 +7460,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -7478,14 +7581,16 @@ type Payout struct {
 	// Its slots that voted valid over a false claim's wrong sample, where that is not bonded. With any, slots_done is 0, unless they are forgiven.
 	WrongVotes uint64 `protobuf:"varint,17,opt,name=wrong_votes,json=wrongVotes,proto3" json:"wrong_votes,omitempty"`
 	// It has wrong votes, and has had none for long.
-	Forgiven      bool `protobuf:"varint,70600,opt,name=forgiven,proto3" json:"forgiven,omitempty"`
+	Forgiven bool `protobuf:"varint,70600,opt,name=forgiven,proto3" json:"forgiven,omitempty"`
+	// It or its owner is banned in the next epoch.
+	Banned        bool `protobuf:"varint,70800,opt,name=banned,proto3" json:"banned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[69]
+	mi := &file_assay_v1_record_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7497,7 +7602,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[69]
+	mi := &file_assay_v1_record_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7510,7 +7615,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -7653,6 +7758,13 @@ func (x *Payout) GetForgiven() bool {
 	return false
 }
 
+func (x *Payout) GetBanned() bool {
+	if x != nil {
+		return x.Banned
+	}
+	return false
+}
+
 // A sealed claim and all that happened to it.
 type ClaimRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7693,7 +7805,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[70]
+	mi := &file_assay_v1_record_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7705,7 +7817,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[70]
+	mi := &file_assay_v1_record_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7718,7 +7830,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{70}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -7866,7 +7978,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[71]
+	mi := &file_assay_v1_record_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7878,7 +7990,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[71]
+	mi := &file_assay_v1_record_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7891,7 +8003,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{71}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -7938,7 +8050,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[72]
+	mi := &file_assay_v1_record_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7950,7 +8062,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[72]
+	mi := &file_assay_v1_record_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7963,7 +8075,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{72}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -8062,7 +8174,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[73]
+	mi := &file_assay_v1_record_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8074,7 +8186,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[73]
+	mi := &file_assay_v1_record_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8087,7 +8199,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{73}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -8230,7 +8342,7 @@ type ClassEpoch struct {
 
 func (x *ClassEpoch) Reset() {
 	*x = ClassEpoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[74]
+	mi := &file_assay_v1_record_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8242,7 +8354,7 @@ func (x *ClassEpoch) String() string {
 func (*ClassEpoch) ProtoMessage() {}
 
 func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[74]
+	mi := &file_assay_v1_record_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8255,7 +8367,7 @@ func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
 func (*ClassEpoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{74}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ClassEpoch) GetName() string {
@@ -8420,7 +8532,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[75]
+	mi := &file_assay_v1_record_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8432,7 +8544,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[75]
+	mi := &file_assay_v1_record_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8445,7 +8557,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{75}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -8761,7 +8873,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[76]
+	mi := &file_assay_v1_record_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8773,7 +8885,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[76]
+	mi := &file_assay_v1_record_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8786,7 +8898,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{76}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -8901,7 +9013,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"rewardPool\x12\x1b\n" +
 	"\bsurprise\x18\x97\x01 \x01(\bR\bsurprise\x12 \n" +
 	"\vpool_resets\x18\x98\x01 \x01(\x04R\n" +
-	"poolResets\"\xd6\x04\n" +
+	"poolResets\"\xf9\x04\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -8924,7 +9036,14 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x05payee\x18\xb4\x01 \x01(\v2\x0f.assay.v1.PayeeR\x05payee\x12(\n" +
 	"\x06tokens\x18\xb5\x01 \x03(\v2\x0f.assay.v1.TokenR\x06tokens\x12\x15\n" +
 	"\x05class\x18\x8c\x01 \x01(\tR\x05class\x12#\n" +
-	"\fmisled_epoch\x18ȧ\x04 \x01(\x04R\vmisledEpoch\"\xb1\x01\n" +
+	"\fmisled_epoch\x18ȧ\x04 \x01(\x04R\vmisledEpoch\x12!\n" +
+	"\x03ban\x18\x90\xa9\x04 \x01(\v2\r.assay.v1.BanR\x03ban\"d\n" +
+	"\x03Ban\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x1d\n" +
+	"\n" +
+	"from_epoch\x18\x04 \x01(\x04R\tfromEpoch\"\xb1\x01\n" +
 	"\aAbsence\x12!\n" +
 	"\fleased_until\x18\x01 \x01(\x04R\vleasedUntil\x12!\n" +
 	"\fpaused_until\x18\x02 \x01(\x04R\vpausedUntil\x12\x1d\n" +
@@ -9158,7 +9277,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xc4\v\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\x83\f\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -9204,7 +9323,9 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\flist_backups\x18ԣ\x04 \x03(\v2\x16.assay.v1.ListedBackupR\vlistBackups\x12\x16\n" +
 	"\x05keeps\x18\xe1\xd4\x03 \x01(\tR\x05keeps\x127\n" +
 	"\vaddress_key\x18\xb8\xa4\x04 \x01(\v2\x14.assay.v1.AddressKeyR\n" +
-	"addressKeyB\r\n" +
+	"addressKey\x12#\n" +
+	"\x04bans\x18\x90\xa9\x04 \x03(\v2\r.assay.v1.BanR\x04bans\x12\x18\n" +
+	"\x06unbans\x18\x91\xa9\x04 \x03(\fR\x06unbansB\r\n" +
 	"\v_hold_epochB\x0f\n" +
 	"\r_payments_keyB\x10\n" +
 	"\x0e_forget_backupB\r\n" +
@@ -9447,7 +9568,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rinvalid_slots\x18\n" +
 	" \x01(\rR\finvalidSlots\x12\x16\n" +
 	"\x06digest\x18\v \x01(\fR\x06digest\x12\x15\n" +
-	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xb4\x04\n" +
+	"\x05class\x18\x8c\x01 \x01(\tR\x05class\"\xce\x04\n" +
 	"\x06Payout\x12\x10\n" +
 	"\x03fee\x18\x01 \x01(\x04R\x03fee\x12\x16\n" +
 	"\x06reward\x18\x02 \x01(\x04R\x06reward\x12\x14\n" +
@@ -9473,7 +9594,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\bback_pay\x18\x10 \x01(\x04R\abackPay\x12\x1f\n" +
 	"\vwrong_votes\x18\x11 \x01(\x04R\n" +
 	"wrongVotes\x12\x1c\n" +
-	"\bforgiven\x18ȧ\x04 \x01(\bR\bforgiven\"\xfe\x04\n" +
+	"\bforgiven\x18ȧ\x04 \x01(\bR\bforgiven\x12\x18\n" +
+	"\x06banned\x18\x90\xa9\x04 \x01(\bR\x06banned\"\xfe\x04\n" +
 	"\vClaimRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -9636,7 +9758,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PURPOSE_CHALLENGE\x10\x01\x12\x10\n" +
 	"\fPURPOSE_SEED\x10\x02\x12\x13\n" +
-	"\x0ePURPOSE_MOMENT\x10\x96\x01*\xaa\x01\n" +
+	"\x0ePURPOSE_MOMENT\x10\x96\x01*\xbb\x01\n" +
 	"\x05Right\x12\x15\n" +
 	"\x11RIGHT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rRIGHT_DEPOSIT\x10\x01\x12\x10\n" +
@@ -9648,7 +9770,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"RIGHT_HOLD\x10\x05\x12\x11\n" +
 	"\rRIGHT_APPROVE\x10\x06\x12\x0f\n" +
 	"\vRIGHT_LEASE\x102\x12\x10\n" +
-	"\fRIGHT_FREEZE\x10P*\xcd\x01\n" +
+	"\fRIGHT_FREEZE\x10P\x12\x0f\n" +
+	"\tRIGHT_BAN\x10\x90\xa9\x04*\xcd\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOUTCOME_PASSED\x10\x01\x12\x12\n" +
@@ -9725,7 +9848,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -9748,72 +9871,73 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*InForce)(nil),          // 18: assay.v1.InForce
 	(*Params)(nil),           // 19: assay.v1.Params
 	(*Account)(nil),          // 20: assay.v1.Account
-	(*Absence)(nil),          // 21: assay.v1.Absence
-	(*Lease)(nil),            // 22: assay.v1.Lease
-	(*Totals)(nil),           // 23: assay.v1.Totals
-	(*PastOrder)(nil),        // 24: assay.v1.PastOrder
-	(*Cutoff)(nil),           // 25: assay.v1.Cutoff
-	(*TableOrigin)(nil),      // 26: assay.v1.TableOrigin
-	(*Class)(nil),            // 27: assay.v1.Class
-	(*Checkpoint)(nil),       // 28: assay.v1.Checkpoint
-	(*ListedBackup)(nil),     // 29: assay.v1.ListedBackup
-	(*Backup)(nil),           // 30: assay.v1.Backup
-	(*Claim)(nil),            // 31: assay.v1.Claim
-	(*Opening)(nil),          // 32: assay.v1.Opening
-	(*Seat)(nil),             // 33: assay.v1.Seat
-	(*Ballot)(nil),           // 34: assay.v1.Ballot
-	(*Goodbye)(nil),          // 35: assay.v1.Goodbye
-	(*Receipt)(nil),          // 36: assay.v1.Receipt
-	(*Ruling)(nil),           // 37: assay.v1.Ruling
-	(*Call)(nil),             // 38: assay.v1.Call
-	(*Join)(nil),             // 39: assay.v1.Join
-	(*Dealing)(nil),          // 40: assay.v1.Dealing
-	(*Escrow)(nil),           // 41: assay.v1.Escrow
-	(*Confirmation)(nil),     // 42: assay.v1.Confirmation
-	(*Heartbeat)(nil),        // 43: assay.v1.Heartbeat
-	(*Notes)(nil),            // 44: assay.v1.Notes
-	(*Closing)(nil),          // 45: assay.v1.Closing
-	(*Backlog)(nil),          // 46: assay.v1.Backlog
-	(*Finding)(nil),          // 47: assay.v1.Finding
-	(*Share)(nil),            // 48: assay.v1.Share
-	(*Transfer)(nil),         // 49: assay.v1.Transfer
-	(*Order)(nil),            // 50: assay.v1.Order
-	(*Upgrade)(nil),          // 51: assay.v1.Upgrade
-	(*Readiness)(nil),        // 52: assay.v1.Readiness
-	(*Grant)(nil),            // 53: assay.v1.Grant
-	(*Spending)(nil),         // 54: assay.v1.Spending
-	(*Usage)(nil),            // 55: assay.v1.Usage
-	(*RecoveryKey)(nil),      // 56: assay.v1.RecoveryKey
-	(*Recovery)(nil),         // 57: assay.v1.Recovery
-	(*RecoveryStep)(nil),     // 58: assay.v1.RecoveryStep
-	(*Recall)(nil),           // 59: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 60: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 61: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 62: assay.v1.OwnerOrder
-	(*MachineChange)(nil),    // 63: assay.v1.MachineChange
-	(*Token)(nil),            // 64: assay.v1.Token
-	(*Enrolment)(nil),        // 65: assay.v1.Enrolment
-	(*Payee)(nil),            // 66: assay.v1.Payee
-	(*EncryptedAddress)(nil), // 67: assay.v1.EncryptedAddress
-	(*AddressKey)(nil),       // 68: assay.v1.AddressKey
-	(*SecretCopy)(nil),       // 69: assay.v1.SecretCopy
-	(*Held)(nil),             // 70: assay.v1.Held
-	(*Instruction)(nil),      // 71: assay.v1.Instruction
-	(*Command)(nil),          // 72: assay.v1.Command
-	(*Witness)(nil),          // 73: assay.v1.Witness
-	(*Batch)(nil),            // 74: assay.v1.Batch
-	(*Entry)(nil),            // 75: assay.v1.Entry
-	(*SealedClass)(nil),      // 76: assay.v1.SealedClass
-	(*Seal)(nil),             // 77: assay.v1.Seal
-	(*Fact)(nil),             // 78: assay.v1.Fact
-	(*Payout)(nil),           // 79: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 80: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 81: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 82: assay.v1.HostRecord
-	(*Counts)(nil),           // 83: assay.v1.Counts
-	(*ClassEpoch)(nil),       // 84: assay.v1.ClassEpoch
-	(*Epoch)(nil),            // 85: assay.v1.Epoch
-	(*Refusal)(nil),          // 86: assay.v1.Refusal
+	(*Ban)(nil),              // 21: assay.v1.Ban
+	(*Absence)(nil),          // 22: assay.v1.Absence
+	(*Lease)(nil),            // 23: assay.v1.Lease
+	(*Totals)(nil),           // 24: assay.v1.Totals
+	(*PastOrder)(nil),        // 25: assay.v1.PastOrder
+	(*Cutoff)(nil),           // 26: assay.v1.Cutoff
+	(*TableOrigin)(nil),      // 27: assay.v1.TableOrigin
+	(*Class)(nil),            // 28: assay.v1.Class
+	(*Checkpoint)(nil),       // 29: assay.v1.Checkpoint
+	(*ListedBackup)(nil),     // 30: assay.v1.ListedBackup
+	(*Backup)(nil),           // 31: assay.v1.Backup
+	(*Claim)(nil),            // 32: assay.v1.Claim
+	(*Opening)(nil),          // 33: assay.v1.Opening
+	(*Seat)(nil),             // 34: assay.v1.Seat
+	(*Ballot)(nil),           // 35: assay.v1.Ballot
+	(*Goodbye)(nil),          // 36: assay.v1.Goodbye
+	(*Receipt)(nil),          // 37: assay.v1.Receipt
+	(*Ruling)(nil),           // 38: assay.v1.Ruling
+	(*Call)(nil),             // 39: assay.v1.Call
+	(*Join)(nil),             // 40: assay.v1.Join
+	(*Dealing)(nil),          // 41: assay.v1.Dealing
+	(*Escrow)(nil),           // 42: assay.v1.Escrow
+	(*Confirmation)(nil),     // 43: assay.v1.Confirmation
+	(*Heartbeat)(nil),        // 44: assay.v1.Heartbeat
+	(*Notes)(nil),            // 45: assay.v1.Notes
+	(*Closing)(nil),          // 46: assay.v1.Closing
+	(*Backlog)(nil),          // 47: assay.v1.Backlog
+	(*Finding)(nil),          // 48: assay.v1.Finding
+	(*Share)(nil),            // 49: assay.v1.Share
+	(*Transfer)(nil),         // 50: assay.v1.Transfer
+	(*Order)(nil),            // 51: assay.v1.Order
+	(*Upgrade)(nil),          // 52: assay.v1.Upgrade
+	(*Readiness)(nil),        // 53: assay.v1.Readiness
+	(*Grant)(nil),            // 54: assay.v1.Grant
+	(*Spending)(nil),         // 55: assay.v1.Spending
+	(*Usage)(nil),            // 56: assay.v1.Usage
+	(*RecoveryKey)(nil),      // 57: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 58: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 59: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 60: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 61: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 62: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 63: assay.v1.OwnerOrder
+	(*MachineChange)(nil),    // 64: assay.v1.MachineChange
+	(*Token)(nil),            // 65: assay.v1.Token
+	(*Enrolment)(nil),        // 66: assay.v1.Enrolment
+	(*Payee)(nil),            // 67: assay.v1.Payee
+	(*EncryptedAddress)(nil), // 68: assay.v1.EncryptedAddress
+	(*AddressKey)(nil),       // 69: assay.v1.AddressKey
+	(*SecretCopy)(nil),       // 70: assay.v1.SecretCopy
+	(*Held)(nil),             // 71: assay.v1.Held
+	(*Instruction)(nil),      // 72: assay.v1.Instruction
+	(*Command)(nil),          // 73: assay.v1.Command
+	(*Witness)(nil),          // 74: assay.v1.Witness
+	(*Batch)(nil),            // 75: assay.v1.Batch
+	(*Entry)(nil),            // 76: assay.v1.Entry
+	(*SealedClass)(nil),      // 77: assay.v1.SealedClass
+	(*Seal)(nil),             // 78: assay.v1.Seal
+	(*Fact)(nil),             // 79: assay.v1.Fact
+	(*Payout)(nil),           // 80: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 81: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 82: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 83: assay.v1.HostRecord
+	(*Counts)(nil),           // 84: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 85: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 86: assay.v1.Epoch
+	(*Refusal)(nil),          // 87: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	16,  // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -9826,117 +9950,119 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	16,  // 7: assay.v1.Roster.keepers:type_name -> assay.v1.Keeper
 	11,  // 8: assay.v1.Roster.successions:type_name -> assay.v1.Succession
 	18,  // 9: assay.v1.Roster.in_force:type_name -> assay.v1.InForce
-	21,  // 10: assay.v1.Account.absence:type_name -> assay.v1.Absence
-	57,  // 11: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	66,  // 12: assay.v1.Account.payee:type_name -> assay.v1.Payee
-	64,  // 13: assay.v1.Account.tokens:type_name -> assay.v1.Token
-	19,  // 14: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
-	19,  // 15: assay.v1.Class.params:type_name -> assay.v1.Params
-	26,  // 16: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
-	19,  // 17: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	17,  // 18: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	20,  // 19: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	23,  // 20: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	24,  // 21: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	26,  // 22: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	25,  // 23: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
-	17,  // 24: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	40,  // 25: assay.v1.Checkpoint.dealing:type_name -> assay.v1.Dealing
-	40,  // 26: assay.v1.Checkpoint.next_dealing:type_name -> assay.v1.Dealing
-	30,  // 27: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	53,  // 28: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	57,  // 29: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
-	27,  // 30: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
-	29,  // 31: assay.v1.Checkpoint.listed_backups:type_name -> assay.v1.ListedBackup
-	30,  // 32: assay.v1.Checkpoint.backup_words:type_name -> assay.v1.Backup
-	55,  // 33: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
-	53,  // 34: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
-	68,  // 35: assay.v1.Checkpoint.address_keys:type_name -> assay.v1.AddressKey
-	33,  // 36: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,   // 37: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,   // 38: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	41,  // 39: assay.v1.Dealing.escrows:type_name -> assay.v1.Escrow
-	31,  // 40: assay.v1.Notes.claims:type_name -> assay.v1.Claim
-	59,  // 41: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,   // 42: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	49,  // 43: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	22,  // 44: assay.v1.Order.leases:type_name -> assay.v1.Lease
-	19,  // 45: assay.v1.Order.params:type_name -> assay.v1.Params
-	17,  // 46: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	40,  // 47: assay.v1.Order.dealing:type_name -> assay.v1.Dealing
-	59,  // 48: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	51,  // 49: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	53,  // 50: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	58,  // 51: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	29,  // 52: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
-	68,  // 53: assay.v1.Order.address_key:type_name -> assay.v1.AddressKey
-	3,   // 54: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	54,  // 55: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	56,  // 56: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	56,  // 57: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	56,  // 58: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	60,  // 59: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	24,  // 60: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	61,  // 61: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	58,  // 62: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	64,  // 63: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	63,  // 64: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	67,  // 65: assay.v1.OwnerOrder.encrypted:type_name -> assay.v1.EncryptedAddress
-	70,  // 66: assay.v1.Payee.held:type_name -> assay.v1.Held
-	67,  // 67: assay.v1.Payee.encrypted:type_name -> assay.v1.EncryptedAddress
-	67,  // 68: assay.v1.Payee.next_encrypted:type_name -> assay.v1.EncryptedAddress
-	69,  // 69: assay.v1.AddressKey.copies:type_name -> assay.v1.SecretCopy
-	67,  // 70: assay.v1.Instruction.encrypted:type_name -> assay.v1.EncryptedAddress
-	31,  // 71: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	32,  // 72: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	34,  // 73: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	37,  // 74: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	48,  // 75: assay.v1.Command.share:type_name -> assay.v1.Share
-	50,  // 76: assay.v1.Command.order:type_name -> assay.v1.Order
-	35,  // 77: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	38,  // 78: assay.v1.Command.call:type_name -> assay.v1.Call
-	43,  // 79: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	62,  // 80: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	39,  // 81: assay.v1.Command.join:type_name -> assay.v1.Join
-	42,  // 82: assay.v1.Command.confirmation:type_name -> assay.v1.Confirmation
-	46,  // 83: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	45,  // 84: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	30,  // 85: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	71,  // 86: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	65,  // 87: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	52,  // 88: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	44,  // 89: assay.v1.Command.notes:type_name -> assay.v1.Notes
-	72,  // 90: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	73,  // 91: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	74,  // 92: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	76,  // 93: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,   // 94: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,   // 95: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,   // 96: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	37,  // 97: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	78,  // 98: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	78,  // 99: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	78,  // 100: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	47,  // 101: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,   // 102: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	33,  // 103: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	80,  // 104: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	79,  // 105: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	81,  // 106: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	19,  // 107: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,   // 108: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,   // 109: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	19,  // 110: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	77,  // 111: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	83,  // 112: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,   // 113: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	84,  // 114: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,   // 115: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	116, // [116:116] is the sub-list for method output_type
-	116, // [116:116] is the sub-list for method input_type
-	116, // [116:116] is the sub-list for extension type_name
-	116, // [116:116] is the sub-list for extension extendee
-	0,   // [0:116] is the sub-list for field type_name
+	22,  // 10: assay.v1.Account.absence:type_name -> assay.v1.Absence
+	58,  // 11: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	67,  // 12: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	65,  // 13: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	21,  // 14: assay.v1.Account.ban:type_name -> assay.v1.Ban
+	19,  // 15: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
+	19,  // 16: assay.v1.Class.params:type_name -> assay.v1.Params
+	27,  // 17: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
+	19,  // 18: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	17,  // 19: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	20,  // 20: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	24,  // 21: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	25,  // 22: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	27,  // 23: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	26,  // 24: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
+	17,  // 25: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
+	41,  // 26: assay.v1.Checkpoint.dealing:type_name -> assay.v1.Dealing
+	41,  // 27: assay.v1.Checkpoint.next_dealing:type_name -> assay.v1.Dealing
+	31,  // 28: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	54,  // 29: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	58,  // 30: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	28,  // 31: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
+	30,  // 32: assay.v1.Checkpoint.listed_backups:type_name -> assay.v1.ListedBackup
+	31,  // 33: assay.v1.Checkpoint.backup_words:type_name -> assay.v1.Backup
+	56,  // 34: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
+	54,  // 35: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
+	69,  // 36: assay.v1.Checkpoint.address_keys:type_name -> assay.v1.AddressKey
+	34,  // 37: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,   // 38: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,   // 39: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	42,  // 40: assay.v1.Dealing.escrows:type_name -> assay.v1.Escrow
+	32,  // 41: assay.v1.Notes.claims:type_name -> assay.v1.Claim
+	60,  // 42: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,   // 43: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	50,  // 44: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	23,  // 45: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	19,  // 46: assay.v1.Order.params:type_name -> assay.v1.Params
+	17,  // 47: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	41,  // 48: assay.v1.Order.dealing:type_name -> assay.v1.Dealing
+	60,  // 49: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	52,  // 50: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	54,  // 51: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	59,  // 52: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	30,  // 53: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
+	69,  // 54: assay.v1.Order.address_key:type_name -> assay.v1.AddressKey
+	21,  // 55: assay.v1.Order.bans:type_name -> assay.v1.Ban
+	3,   // 56: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	55,  // 57: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	57,  // 58: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	57,  // 59: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	57,  // 60: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	61,  // 61: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	25,  // 62: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	62,  // 63: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	59,  // 64: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	65,  // 65: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	64,  // 66: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	68,  // 67: assay.v1.OwnerOrder.encrypted:type_name -> assay.v1.EncryptedAddress
+	71,  // 68: assay.v1.Payee.held:type_name -> assay.v1.Held
+	68,  // 69: assay.v1.Payee.encrypted:type_name -> assay.v1.EncryptedAddress
+	68,  // 70: assay.v1.Payee.next_encrypted:type_name -> assay.v1.EncryptedAddress
+	70,  // 71: assay.v1.AddressKey.copies:type_name -> assay.v1.SecretCopy
+	68,  // 72: assay.v1.Instruction.encrypted:type_name -> assay.v1.EncryptedAddress
+	32,  // 73: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	33,  // 74: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	35,  // 75: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	38,  // 76: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	49,  // 77: assay.v1.Command.share:type_name -> assay.v1.Share
+	51,  // 78: assay.v1.Command.order:type_name -> assay.v1.Order
+	36,  // 79: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	39,  // 80: assay.v1.Command.call:type_name -> assay.v1.Call
+	44,  // 81: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	63,  // 82: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	40,  // 83: assay.v1.Command.join:type_name -> assay.v1.Join
+	43,  // 84: assay.v1.Command.confirmation:type_name -> assay.v1.Confirmation
+	47,  // 85: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	46,  // 86: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	31,  // 87: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	72,  // 88: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	66,  // 89: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	53,  // 90: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	45,  // 91: assay.v1.Command.notes:type_name -> assay.v1.Notes
+	73,  // 92: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	74,  // 93: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	75,  // 94: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	77,  // 95: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,   // 96: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,   // 97: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,   // 98: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	38,  // 99: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	79,  // 100: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	79,  // 101: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	79,  // 102: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	48,  // 103: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,   // 104: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	34,  // 105: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	81,  // 106: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	80,  // 107: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	82,  // 108: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	19,  // 109: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,   // 110: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,   // 111: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	19,  // 112: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	78,  // 113: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	84,  // 114: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,   // 115: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	85,  // 116: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	9,   // 117: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	118, // [118:118] is the sub-list for method output_type
+	118, // [118:118] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -9944,11 +10070,11 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[40].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[52].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[41].OneofWrappers = []any{}
 	file_assay_v1_record_proto_msgTypes[53].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[61].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[62].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[54].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[62].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[63].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -9975,7 +10101,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   77,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
