@@ -1,5 +1,5 @@
 // Package proof verifies, from the network file alone, that a verdict,
-// resolution, settlement or line of a statement is on the record, and that keepers show one history.
+// resolution, settlement, weight or line of a statement is on the record, and that keepers show one history.
 //
 // Facts are the leaves of an append-only RFC 6962 Merkle tree. A head is that
 // tree's size and hash, as a signed note. docs/verify.md states the formats.
@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"kestrelgrid.example/assay/proof/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -28,17 +29,24 @@ func Leaf(network []byte, fact *pb.Fact) tlog.Hash {
 }
 
 // Verify checks that a majority of the network's keepers, past or present,
-// signed a tree that holds every fact of p, and any lines that it has. It returns
-// that tree's head, which is empty for a proof of lines alone.
+// signed a tree that holds every fact of p, and any lines or weight that it has. It returns
+// that tree's head, which is empty for a proof with no facts.
 func Verify(network *pb.Network, p *pb.Proof) (Head, error) {
 	if err := checkVersion(p.GetVersion()); err != nil {
 		return Head{}, err
 	}
 	if p.GetStatement() != nil {
-		err := VerifyLines(network, p.GetStatement())
-		if err != nil || len(p.GetInclusions()) == 0 {
+		if err := VerifyLines(network, p.GetStatement()); err != nil {
 			return Head{}, err
 		}
+	}
+	if p.GetWeight() != nil {
+		if _, err := weights.Verify(network, p.GetWeight()); err != nil {
+			return Head{}, err
+		}
+	}
+	if len(p.GetInclusions()) == 0 && (p.GetStatement() != nil || p.GetWeight() != nil) {
+		return Head{}, nil
 	}
 	if n := len(p.GetInclusions()); n == 0 || n > MaxFacts {
 		return Head{}, fmt.Errorf("a proof holds 1 to %d facts, not %d", MaxFacts, n)

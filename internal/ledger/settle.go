@@ -57,6 +57,9 @@ func (l *Ledger) settle() (Record, error) {
 	if err := l.openEpoch(settled.after); err != nil {
 		return nil, fmt.Errorf("settling epoch %d: %w", settled.Number(), err)
 	}
+	if settled.hasRules7() {
+		settled.commitToWeights(l.table)
+	}
 	return settled, nil
 }
 

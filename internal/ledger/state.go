@@ -6,6 +6,7 @@ import (
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/legacy/rules4"
+	"kestrelgrid.example/assay/proof/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -92,6 +93,8 @@ type state struct {
 	payouts   []*pb.Payout
 	// settlementLines are those that the settlement booked after its payouts.
 	settlementLines map[protocol.Key][]*pb.Line
+	// weights is the table that the settlement left, from rules 7 on.
+	weights *weights.Table
 }
 
 // openEpoch starts the epoch that follows a checkpoint.

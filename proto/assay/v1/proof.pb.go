@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Facts, lines or both, with all that is needed to verify them from the network file.
+// Facts, lines or a weight, with all that is needed to verify them from the network file.
 type Proof struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Version    uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -31,6 +31,7 @@ type Proof struct {
 	// A signed note. Absent if there is no inclusion.
 	Head          string       `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
 	Statement     *SignedLines `protobuf:"bytes,50,opt,name=statement,proto3" json:"statement,omitempty"`
+	Weight        *WeightProof `protobuf:"bytes,70,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +94,348 @@ func (x *Proof) GetStatement() *SignedLines {
 	return nil
 }
 
+func (x *Proof) GetWeight() *WeightProof {
+	if x != nil {
+		return x.Weight
+	}
+	return nil
+}
+
+// A key that a settlement left with weight, or that had a pace in its epoch.
+type WeightRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// As in Account.
+	Owner []byte `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Empty for the main class.
+	Class string `protobuf:"bytes,4,opt,name=class,proto3" json:"class,omitempty"`
+	// As in Payout.
+	Pace uint64 `protobuf:"varint,5,opt,name=pace,proto3" json:"pace,omitempty"`
+	// Its weight in the next epoch.
+	Weight uint64 `protobuf:"varint,6,opt,name=weight,proto3" json:"weight,omitempty"`
+	// The key that signs for it, if that is no longer `key`.
+	Signer        []byte `protobuf:"bytes,7,opt,name=signer,proto3" json:"signer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WeightRow) Reset() {
+	*x = WeightRow{}
+	mi := &file_assay_v1_proof_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WeightRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WeightRow) ProtoMessage() {}
+
+func (x *WeightRow) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WeightRow.ProtoReflect.Descriptor instead.
+func (*WeightRow) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WeightRow) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *WeightRow) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WeightRow) GetOwner() []byte {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *WeightRow) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *WeightRow) GetPace() uint64 {
+	if x != nil {
+		return x.Pace
+	}
+	return 0
+}
+
+func (x *WeightRow) GetWeight() uint64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *WeightRow) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+// A head of weights under the signature of a majority of keepers.
+type SignedWeights struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Head      *WeightsHead           `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// In a proof of one key: the hashes, end to end, of the classes before and after the one that the head has.
+	ClassesBefore []byte `protobuf:"bytes,3,opt,name=classes_before,json=classesBefore,proto3" json:"classes_before,omitempty"`
+	ClassesAfter  []byte `protobuf:"bytes,4,opt,name=classes_after,json=classesAfter,proto3" json:"classes_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedWeights) Reset() {
+	*x = SignedWeights{}
+	mi := &file_assay_v1_proof_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedWeights) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedWeights) ProtoMessage() {}
+
+func (x *SignedWeights) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedWeights.ProtoReflect.Descriptor instead.
+func (*SignedWeights) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SignedWeights) GetHead() *WeightsHead {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *SignedWeights) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *SignedWeights) GetClassesBefore() []byte {
+	if x != nil {
+		return x.ClassesBefore
+	}
+	return nil
+}
+
+func (x *SignedWeights) GetClassesAfter() []byte {
+	if x != nil {
+		return x.ClassesAfter
+	}
+	return nil
+}
+
+// Shows a key's row, or that it has none and so no weight.
+type WeightProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table *SignedWeights         `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The key's own row, or else the one before its place. The last row counts as before the first. Absent if the tree is empty.
+	Row *WeightRow `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
+	// The key of the row that follows.
+	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// The row's place, and its RFC 6962 audit path with the hashes end to end.
+	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Path          []byte `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WeightProof) Reset() {
+	*x = WeightProof{}
+	mi := &file_assay_v1_proof_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WeightProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WeightProof) ProtoMessage() {}
+
+func (x *WeightProof) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WeightProof.ProtoReflect.Descriptor instead.
+func (*WeightProof) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WeightProof) GetTable() *SignedWeights {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *WeightProof) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *WeightProof) GetRow() *WeightRow {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *WeightProof) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *WeightProof) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *WeightProof) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+// Shows a run of 4,096 rows, or all that are left.
+type WeightPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table *SignedWeights         `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Rows  []*WeightRow           `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The key of the row that follows the last.
+	NextKey []byte `protobuf:"bytes,3,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// The first row's place, which is a multiple of 4,096, and the audit path of the rows' subtree.
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Path          []byte `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WeightPage) Reset() {
+	*x = WeightPage{}
+	mi := &file_assay_v1_proof_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WeightPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WeightPage) ProtoMessage() {}
+
+func (x *WeightPage) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WeightPage.ProtoReflect.Descriptor instead.
+func (*WeightPage) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WeightPage) GetTable() *SignedWeights {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *WeightPage) GetRows() []*WeightRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *WeightPage) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+func (x *WeightPage) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *WeightPage) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
 // A fact and its RFC 6962 audit path.
 type Inclusion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -104,7 +447,7 @@ type Inclusion struct {
 
 func (x *Inclusion) Reset() {
 	*x = Inclusion{}
-	mi := &file_assay_v1_proof_proto_msgTypes[1]
+	mi := &file_assay_v1_proof_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +459,7 @@ func (x *Inclusion) String() string {
 func (*Inclusion) ProtoMessage() {}
 
 func (x *Inclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[1]
+	mi := &file_assay_v1_proof_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +472,7 @@ func (x *Inclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inclusion.ProtoReflect.Descriptor instead.
 func (*Inclusion) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{1}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Inclusion) GetFact() *Fact {
@@ -157,7 +500,7 @@ type Prefix struct {
 
 func (x *Prefix) Reset() {
 	*x = Prefix{}
-	mi := &file_assay_v1_proof_proto_msgTypes[2]
+	mi := &file_assay_v1_proof_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -169,7 +512,7 @@ func (x *Prefix) String() string {
 func (*Prefix) ProtoMessage() {}
 
 func (x *Prefix) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[2]
+	mi := &file_assay_v1_proof_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -182,7 +525,7 @@ func (x *Prefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
 func (*Prefix) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{2}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Prefix) GetHash() []byte {
@@ -213,7 +556,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_assay_v1_proof_proto_msgTypes[3]
+	mi := &file_assay_v1_proof_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +568,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[3]
+	mi := &file_assay_v1_proof_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +581,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{3}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fork) GetVersion() uint32 {
@@ -282,7 +625,7 @@ type Cosignature struct {
 
 func (x *Cosignature) Reset() {
 	*x = Cosignature{}
-	mi := &file_assay_v1_proof_proto_msgTypes[4]
+	mi := &file_assay_v1_proof_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +637,7 @@ func (x *Cosignature) String() string {
 func (*Cosignature) ProtoMessage() {}
 
 func (x *Cosignature) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[4]
+	mi := &file_assay_v1_proof_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +650,7 @@ func (x *Cosignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cosignature.ProtoReflect.Descriptor instead.
 func (*Cosignature) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{4}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cosignature) GetHead() string {
@@ -334,7 +677,7 @@ type GetProofRequest struct {
 
 func (x *GetProofRequest) Reset() {
 	*x = GetProofRequest{}
-	mi := &file_assay_v1_proof_proto_msgTypes[5]
+	mi := &file_assay_v1_proof_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +689,7 @@ func (x *GetProofRequest) String() string {
 func (*GetProofRequest) ProtoMessage() {}
 
 func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[5]
+	mi := &file_assay_v1_proof_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +702,7 @@ func (x *GetProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofRequest.ProtoReflect.Descriptor instead.
 func (*GetProofRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{5}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetProofRequest) GetFacts() []uint64 {
@@ -378,7 +721,7 @@ type GetProofResponse struct {
 
 func (x *GetProofResponse) Reset() {
 	*x = GetProofResponse{}
-	mi := &file_assay_v1_proof_proto_msgTypes[6]
+	mi := &file_assay_v1_proof_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +733,7 @@ func (x *GetProofResponse) String() string {
 func (*GetProofResponse) ProtoMessage() {}
 
 func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[6]
+	mi := &file_assay_v1_proof_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +746,7 @@ func (x *GetProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofResponse.ProtoReflect.Descriptor instead.
 func (*GetProofResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{6}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetProofResponse) GetProof() *Proof {
@@ -426,7 +769,7 @@ type ProveLinesRequest struct {
 
 func (x *ProveLinesRequest) Reset() {
 	*x = ProveLinesRequest{}
-	mi := &file_assay_v1_proof_proto_msgTypes[7]
+	mi := &file_assay_v1_proof_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +781,7 @@ func (x *ProveLinesRequest) String() string {
 func (*ProveLinesRequest) ProtoMessage() {}
 
 func (x *ProveLinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[7]
+	mi := &file_assay_v1_proof_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +794,7 @@ func (x *ProveLinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLinesRequest.ProtoReflect.Descriptor instead.
 func (*ProveLinesRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProveLinesRequest) GetEpoch() uint64 {
@@ -484,7 +827,7 @@ type ProveLinesResponse struct {
 
 func (x *ProveLinesResponse) Reset() {
 	*x = ProveLinesResponse{}
-	mi := &file_assay_v1_proof_proto_msgTypes[8]
+	mi := &file_assay_v1_proof_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +839,7 @@ func (x *ProveLinesResponse) String() string {
 func (*ProveLinesResponse) ProtoMessage() {}
 
 func (x *ProveLinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[8]
+	mi := &file_assay_v1_proof_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +852,7 @@ func (x *ProveLinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProveLinesResponse.ProtoReflect.Descriptor instead.
 func (*ProveLinesResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ProveLinesResponse) GetStatement() *SignedLines {
@@ -527,7 +870,7 @@ type GetHeadRequest struct {
 
 func (x *GetHeadRequest) Reset() {
 	*x = GetHeadRequest{}
-	mi := &file_assay_v1_proof_proto_msgTypes[9]
+	mi := &file_assay_v1_proof_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +882,7 @@ func (x *GetHeadRequest) String() string {
 func (*GetHeadRequest) ProtoMessage() {}
 
 func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[9]
+	mi := &file_assay_v1_proof_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +895,7 @@ func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{9}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{13}
 }
 
 type GetHeadResponse struct {
@@ -564,7 +907,7 @@ type GetHeadResponse struct {
 
 func (x *GetHeadResponse) Reset() {
 	*x = GetHeadResponse{}
-	mi := &file_assay_v1_proof_proto_msgTypes[10]
+	mi := &file_assay_v1_proof_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +919,7 @@ func (x *GetHeadResponse) String() string {
 func (*GetHeadResponse) ProtoMessage() {}
 
 func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[10]
+	mi := &file_assay_v1_proof_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +932,7 @@ func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{10}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetHeadResponse) GetHead() string {
@@ -610,7 +953,7 @@ type GetPrefixRequest struct {
 
 func (x *GetPrefixRequest) Reset() {
 	*x = GetPrefixRequest{}
-	mi := &file_assay_v1_proof_proto_msgTypes[11]
+	mi := &file_assay_v1_proof_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +965,7 @@ func (x *GetPrefixRequest) String() string {
 func (*GetPrefixRequest) ProtoMessage() {}
 
 func (x *GetPrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[11]
+	mi := &file_assay_v1_proof_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +978,7 @@ func (x *GetPrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPrefixRequest.ProtoReflect.Descriptor instead.
 func (*GetPrefixRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{11}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetPrefixRequest) GetSize() uint64 {
@@ -661,7 +1004,7 @@ type GetPrefixResponse struct {
 
 func (x *GetPrefixResponse) Reset() {
 	*x = GetPrefixResponse{}
-	mi := &file_assay_v1_proof_proto_msgTypes[12]
+	mi := &file_assay_v1_proof_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +1016,7 @@ func (x *GetPrefixResponse) String() string {
 func (*GetPrefixResponse) ProtoMessage() {}
 
 func (x *GetPrefixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[12]
+	mi := &file_assay_v1_proof_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +1029,7 @@ func (x *GetPrefixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPrefixResponse.ProtoReflect.Descriptor instead.
 func (*GetPrefixResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{12}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetPrefixResponse) GetPrefix() *Prefix {
@@ -708,7 +1051,7 @@ type GetFeedRequest struct {
 
 func (x *GetFeedRequest) Reset() {
 	*x = GetFeedRequest{}
-	mi := &file_assay_v1_proof_proto_msgTypes[13]
+	mi := &file_assay_v1_proof_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +1063,7 @@ func (x *GetFeedRequest) String() string {
 func (*GetFeedRequest) ProtoMessage() {}
 
 func (x *GetFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[13]
+	mi := &file_assay_v1_proof_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +1076,7 @@ func (x *GetFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFeedRequest.ProtoReflect.Descriptor instead.
 func (*GetFeedRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetFeedRequest) GetFrom() *FeedPlace {
@@ -762,7 +1105,7 @@ type GetFeedResponse struct {
 
 func (x *GetFeedResponse) Reset() {
 	*x = GetFeedResponse{}
-	mi := &file_assay_v1_proof_proto_msgTypes[14]
+	mi := &file_assay_v1_proof_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +1117,7 @@ func (x *GetFeedResponse) String() string {
 func (*GetFeedResponse) ProtoMessage() {}
 
 func (x *GetFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[14]
+	mi := &file_assay_v1_proof_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +1130,7 @@ func (x *GetFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFeedResponse.ProtoReflect.Descriptor instead.
 func (*GetFeedResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetFeedResponse) GetItems() []*FeedItem {
@@ -808,14 +1151,42 @@ var File_assay_v1_proof_proto protoreflect.FileDescriptor
 
 const file_assay_v1_proof_proto_rawDesc = "" +
 	"\n" +
-	"\x14assay/v1/proof.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\x9f\x01\n" +
+	"\x14assay/v1/proof.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\xce\x01\n" +
 	"\x05Proof\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\n" +
 	"inclusions\x18\x02 \x03(\v2\x13.assay.v1.InclusionR\n" +
 	"inclusions\x12\x12\n" +
 	"\x04head\x18\x03 \x01(\tR\x04head\x123\n" +
-	"\tstatement\x182 \x01(\v2\x15.assay.v1.SignedLinesR\tstatement\"C\n" +
+	"\tstatement\x182 \x01(\v2\x15.assay.v1.SignedLinesR\tstatement\x12-\n" +
+	"\x06weight\x18F \x01(\v2\x15.assay.v1.WeightProofR\x06weight\"\xa1\x01\n" +
+	"\tWeightRow\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\fR\x05owner\x12\x14\n" +
+	"\x05class\x18\x04 \x01(\tR\x05class\x12\x12\n" +
+	"\x04pace\x18\x05 \x01(\x04R\x04pace\x12\x16\n" +
+	"\x06weight\x18\x06 \x01(\x04R\x06weight\x12\x16\n" +
+	"\x06signer\x18\a \x01(\fR\x06signer\"\xa4\x01\n" +
+	"\rSignedWeights\x12)\n" +
+	"\x04head\x18\x01 \x01(\v2\x15.assay.v1.WeightsHeadR\x04head\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12%\n" +
+	"\x0eclasses_before\x18\x03 \x01(\fR\rclassesBefore\x12#\n" +
+	"\rclasses_after\x18\x04 \x01(\fR\fclassesAfter\"\xba\x01\n" +
+	"\vWeightProof\x12-\n" +
+	"\x05table\x18\x01 \x01(\v2\x17.assay.v1.SignedWeightsR\x05table\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12%\n" +
+	"\x03row\x18\x03 \x01(\v2\x13.assay.v1.WeightRowR\x03row\x12\x19\n" +
+	"\bnext_key\x18\x04 \x01(\fR\anextKey\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"\xa9\x01\n" +
+	"\n" +
+	"WeightPage\x12-\n" +
+	"\x05table\x18\x01 \x01(\v2\x17.assay.v1.SignedWeightsR\x05table\x12'\n" +
+	"\x04rows\x18\x02 \x03(\v2\x13.assay.v1.WeightRowR\x04rows\x12\x19\n" +
+	"\bnext_key\x18\x03 \x01(\fR\anextKey\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\fR\x04path\"C\n" +
 	"\tInclusion\x12\"\n" +
 	"\x04fact\x18\x01 \x01(\v2\x0e.assay.v1.FactR\x04fact\x12\x12\n" +
 	"\x04path\x18\x02 \x03(\fR\x04path\"0\n" +
@@ -874,53 +1245,64 @@ func file_assay_v1_proof_proto_rawDescGZIP() []byte {
 	return file_assay_v1_proof_proto_rawDescData
 }
 
-var file_assay_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_assay_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_assay_v1_proof_proto_goTypes = []any{
 	(*Proof)(nil),              // 0: assay.v1.Proof
-	(*Inclusion)(nil),          // 1: assay.v1.Inclusion
-	(*Prefix)(nil),             // 2: assay.v1.Prefix
-	(*Fork)(nil),               // 3: assay.v1.Fork
-	(*Cosignature)(nil),        // 4: assay.v1.Cosignature
-	(*GetProofRequest)(nil),    // 5: assay.v1.GetProofRequest
-	(*GetProofResponse)(nil),   // 6: assay.v1.GetProofResponse
-	(*ProveLinesRequest)(nil),  // 7: assay.v1.ProveLinesRequest
-	(*ProveLinesResponse)(nil), // 8: assay.v1.ProveLinesResponse
-	(*GetHeadRequest)(nil),     // 9: assay.v1.GetHeadRequest
-	(*GetHeadResponse)(nil),    // 10: assay.v1.GetHeadResponse
-	(*GetPrefixRequest)(nil),   // 11: assay.v1.GetPrefixRequest
-	(*GetPrefixResponse)(nil),  // 12: assay.v1.GetPrefixResponse
-	(*GetFeedRequest)(nil),     // 13: assay.v1.GetFeedRequest
-	(*GetFeedResponse)(nil),    // 14: assay.v1.GetFeedResponse
-	(*SignedLines)(nil),        // 15: assay.v1.SignedLines
-	(*Fact)(nil),               // 16: assay.v1.Fact
-	(*FeedPlace)(nil),          // 17: assay.v1.FeedPlace
-	(*FeedItem)(nil),           // 18: assay.v1.FeedItem
+	(*WeightRow)(nil),          // 1: assay.v1.WeightRow
+	(*SignedWeights)(nil),      // 2: assay.v1.SignedWeights
+	(*WeightProof)(nil),        // 3: assay.v1.WeightProof
+	(*WeightPage)(nil),         // 4: assay.v1.WeightPage
+	(*Inclusion)(nil),          // 5: assay.v1.Inclusion
+	(*Prefix)(nil),             // 6: assay.v1.Prefix
+	(*Fork)(nil),               // 7: assay.v1.Fork
+	(*Cosignature)(nil),        // 8: assay.v1.Cosignature
+	(*GetProofRequest)(nil),    // 9: assay.v1.GetProofRequest
+	(*GetProofResponse)(nil),   // 10: assay.v1.GetProofResponse
+	(*ProveLinesRequest)(nil),  // 11: assay.v1.ProveLinesRequest
+	(*ProveLinesResponse)(nil), // 12: assay.v1.ProveLinesResponse
+	(*GetHeadRequest)(nil),     // 13: assay.v1.GetHeadRequest
+	(*GetHeadResponse)(nil),    // 14: assay.v1.GetHeadResponse
+	(*GetPrefixRequest)(nil),   // 15: assay.v1.GetPrefixRequest
+	(*GetPrefixResponse)(nil),  // 16: assay.v1.GetPrefixResponse
+	(*GetFeedRequest)(nil),     // 17: assay.v1.GetFeedRequest
+	(*GetFeedResponse)(nil),    // 18: assay.v1.GetFeedResponse
+	(*SignedLines)(nil),        // 19: assay.v1.SignedLines
+	(*WeightsHead)(nil),        // 20: assay.v1.WeightsHead
+	(*Fact)(nil),               // 21: assay.v1.Fact
+	(*FeedPlace)(nil),          // 22: assay.v1.FeedPlace
+	(*FeedItem)(nil),           // 23: assay.v1.FeedItem
 }
 var file_assay_v1_proof_proto_depIdxs = []int32{
-	1,  // 0: assay.v1.Proof.inclusions:type_name -> assay.v1.Inclusion
-	15, // 1: assay.v1.Proof.statement:type_name -> assay.v1.SignedLines
-	16, // 2: assay.v1.Inclusion.fact:type_name -> assay.v1.Fact
-	2,  // 3: assay.v1.Fork.prefix:type_name -> assay.v1.Prefix
-	0,  // 4: assay.v1.GetProofResponse.proof:type_name -> assay.v1.Proof
-	15, // 5: assay.v1.ProveLinesResponse.statement:type_name -> assay.v1.SignedLines
-	2,  // 6: assay.v1.GetPrefixResponse.prefix:type_name -> assay.v1.Prefix
-	17, // 7: assay.v1.GetFeedRequest.from:type_name -> assay.v1.FeedPlace
-	18, // 8: assay.v1.GetFeedResponse.items:type_name -> assay.v1.FeedItem
-	5,  // 9: assay.v1.ProofService.GetProof:input_type -> assay.v1.GetProofRequest
-	7,  // 10: assay.v1.ProofService.ProveLines:input_type -> assay.v1.ProveLinesRequest
-	13, // 11: assay.v1.ProofService.GetFeed:input_type -> assay.v1.GetFeedRequest
-	9,  // 12: assay.v1.ProofService.GetHead:input_type -> assay.v1.GetHeadRequest
-	11, // 13: assay.v1.ProofService.GetPrefix:input_type -> assay.v1.GetPrefixRequest
-	6,  // 14: assay.v1.ProofService.GetProof:output_type -> assay.v1.GetProofResponse
-	8,  // 15: assay.v1.ProofService.ProveLines:output_type -> assay.v1.ProveLinesResponse
-	14, // 16: assay.v1.ProofService.GetFeed:output_type -> assay.v1.GetFeedResponse
-	10, // 17: assay.v1.ProofService.GetHead:output_type -> assay.v1.GetHeadResponse
-	12, // 18: assay.v1.ProofService.GetPrefix:output_type -> assay.v1.GetPrefixResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 0: assay.v1.Proof.inclusions:type_name -> assay.v1.Inclusion
+	19, // 1: assay.v1.Proof.statement:type_name -> assay.v1.SignedLines
+	3,  // 2: assay.v1.Proof.weight:type_name -> assay.v1.WeightProof
+	20, // 3: assay.v1.SignedWeights.head:type_name -> assay.v1.WeightsHead
+	2,  // 4: assay.v1.WeightProof.table:type_name -> assay.v1.SignedWeights
+	1,  // 5: assay.v1.WeightProof.row:type_name -> assay.v1.WeightRow
+	2,  // 6: assay.v1.WeightPage.table:type_name -> assay.v1.SignedWeights
+	1,  // 7: assay.v1.WeightPage.rows:type_name -> assay.v1.WeightRow
+	21, // 8: assay.v1.Inclusion.fact:type_name -> assay.v1.Fact
+	6,  // 9: assay.v1.Fork.prefix:type_name -> assay.v1.Prefix
+	0,  // 10: assay.v1.GetProofResponse.proof:type_name -> assay.v1.Proof
+	19, // 11: assay.v1.ProveLinesResponse.statement:type_name -> assay.v1.SignedLines
+	6,  // 12: assay.v1.GetPrefixResponse.prefix:type_name -> assay.v1.Prefix
+	22, // 13: assay.v1.GetFeedRequest.from:type_name -> assay.v1.FeedPlace
+	23, // 14: assay.v1.GetFeedResponse.items:type_name -> assay.v1.FeedItem
+	9,  // 15: assay.v1.ProofService.GetProof:input_type -> assay.v1.GetProofRequest
+	11, // 16: assay.v1.ProofService.ProveLines:input_type -> assay.v1.ProveLinesRequest
+	17, // 17: assay.v1.ProofService.GetFeed:input_type -> assay.v1.GetFeedRequest
+	13, // 18: assay.v1.ProofService.GetHead:input_type -> assay.v1.GetHeadRequest
+	15, // 19: assay.v1.ProofService.GetPrefix:input_type -> assay.v1.GetPrefixRequest
+	10, // 20: assay.v1.ProofService.GetProof:output_type -> assay.v1.GetProofResponse
+	12, // 21: assay.v1.ProofService.ProveLines:output_type -> assay.v1.ProveLinesResponse
+	18, // 22: assay.v1.ProofService.GetFeed:output_type -> assay.v1.GetFeedResponse
+	14, // 23: assay.v1.ProofService.GetHead:output_type -> assay.v1.GetHeadResponse
+	16, // 24: assay.v1.ProofService.GetPrefix:output_type -> assay.v1.GetPrefixResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_proof_proto_init() }
@@ -937,7 +1319,7 @@ func file_assay_v1_proof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_proof_proto_rawDesc), len(file_assay_v1_proof_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8525,7 +8525,9 @@ type Epoch struct {
 	// What work_at and seal_at were put off by, as the log took so long to bring keepers the challenge.
 	ToldAfterMs uint32 `protobuf:"varint,210,opt,name=told_after_ms,json=toldAfterMs,proto3" json:"told_after_ms,omitempty"`
 	// The classes beside the main one, in order of name. Counts are of all classes together.
-	Classes       []*ClassEpoch `protobuf:"bytes,140,rep,name=classes,proto3" json:"classes,omitempty"`
+	Classes []*ClassEpoch `protobuf:"bytes,140,rep,name=classes,proto3" json:"classes,omitempty"`
+	// Set at a settlement under rules 7 or later.
+	Weights       *WeightsHead `protobuf:"bytes,70500,opt,name=weights,proto3" json:"weights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8861,6 +8863,198 @@ func (x *Epoch) GetClasses() []*ClassEpoch {
 	return nil
 }
 
+func (x *Epoch) GetWeights() *WeightsHead {
+	if x != nil {
+		return x.Weights
+	}
+	return nil
+}
+
+// The head of the tree of weights that a settlement leaves. They are those of the next epoch.
+type WeightsHead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch that was settled, and when.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Stamp int64  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The tree's size and hash.
+	Rows uint64 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	Root []byte `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	// The epoch's classes, the main one first. In a proof of one key, only its row's.
+	Classes []*ClassWeight `protobuf:"bytes,5,rep,name=classes,proto3" json:"classes,omitempty"`
+	// The next epoch's Seal.table_hash.
+	TableHash []byte `protobuf:"bytes,6,opt,name=table_hash,json=tableHash,proto3" json:"table_hash,omitempty"`
+	// The next epoch runs in shadow, so no bond stands behind these weights.
+	Shadow        bool `protobuf:"varint,7,opt,name=shadow,proto3" json:"shadow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WeightsHead) Reset() {
+	*x = WeightsHead{}
+	mi := &file_assay_v1_record_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WeightsHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WeightsHead) ProtoMessage() {}
+
+func (x *WeightsHead) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WeightsHead.ProtoReflect.Descriptor instead.
+func (*WeightsHead) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *WeightsHead) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WeightsHead) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *WeightsHead) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *WeightsHead) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *WeightsHead) GetClasses() []*ClassWeight {
+	if x != nil {
+		return x.Classes
+	}
+	return nil
+}
+
+func (x *WeightsHead) GetTableHash() []byte {
+	if x != nil {
+		return x.TableHash
+	}
+	return nil
+}
+
+func (x *WeightsHead) GetShadow() bool {
+	if x != nil {
+		return x.Shadow
+	}
+	return false
+}
+
+// One class's weight, and the settings under which its paces were measured.
+type ClassWeight struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the main class.
+	Name        string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	TotalWeight uint64 `protobuf:"varint,2,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
+	// As in Params.
+	Puzzle        string `protobuf:"bytes,3,opt,name=puzzle,proto3" json:"puzzle,omitempty"`
+	Cost          uint32 `protobuf:"varint,4,opt,name=cost,proto3" json:"cost,omitempty"`
+	WorkMs        int64  `protobuf:"varint,5,opt,name=work_ms,json=workMs,proto3" json:"work_ms,omitempty"`
+	Trial         bool   `protobuf:"varint,6,opt,name=trial,proto3" json:"trial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClassWeight) Reset() {
+	*x = ClassWeight{}
+	mi := &file_assay_v1_record_proto_msgTypes[78]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClassWeight) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClassWeight) ProtoMessage() {}
+
+func (x *ClassWeight) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[78]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClassWeight.ProtoReflect.Descriptor instead.
+func (*ClassWeight) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *ClassWeight) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ClassWeight) GetTotalWeight() uint64 {
+	if x != nil {
+		return x.TotalWeight
+	}
+	return 0
+}
+
+func (x *ClassWeight) GetPuzzle() string {
+	if x != nil {
+		return x.Puzzle
+	}
+	return ""
+}
+
+func (x *ClassWeight) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *ClassWeight) GetWorkMs() int64 {
+	if x != nil {
+		return x.WorkMs
+	}
+	return 0
+}
+
+func (x *ClassWeight) GetTrial() bool {
+	if x != nil {
+		return x.Trial
+	}
+	return false
+}
+
 // The detail of every API error.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -8873,7 +9067,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[77]
+	mi := &file_assay_v1_record_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8885,7 +9079,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[77]
+	mi := &file_assay_v1_record_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8898,7 +9092,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{77}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -9681,7 +9875,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\fready_weight\x18\n" +
 	" \x01(\x04R\vreadyWeight\x12\x1f\n" +
 	"\n" +
-	"idle_slots\x18\xf1\xa2\x04 \x01(\rR\tidleSlots\"\x95\v\n" +
+	"idle_slots\x18\xf1\xa2\x04 \x01(\rR\tidleSlots\"\xc8\v\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12%\n" +
@@ -9733,7 +9927,24 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\rupgrade_epoch\x18\xc8\x01 \x01(\x04R\fupgradeEpoch\x12\"\n" +
 	"\fready_weight\x18\xc9\x01 \x01(\x04R\vreadyWeight\x12#\n" +
 	"\rtold_after_ms\x18\xd2\x01 \x01(\rR\vtoldAfterMs\x12/\n" +
-	"\aclasses\x18\x8c\x01 \x03(\v2\x14.assay.v1.ClassEpochR\aclasses\"s\n" +
+	"\aclasses\x18\x8c\x01 \x03(\v2\x14.assay.v1.ClassEpochR\aclasses\x121\n" +
+	"\aweights\x18\xe4\xa6\x04 \x01(\v2\x15.assay.v1.WeightsHeadR\aweights\"\xc9\x01\n" +
+	"\vWeightsHead\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\x04R\x04rows\x12\x12\n" +
+	"\x04root\x18\x04 \x01(\fR\x04root\x12/\n" +
+	"\aclasses\x18\x05 \x03(\v2\x15.assay.v1.ClassWeightR\aclasses\x12\x1d\n" +
+	"\n" +
+	"table_hash\x18\x06 \x01(\fR\ttableHash\x12\x16\n" +
+	"\x06shadow\x18\a \x01(\bR\x06shadow\"\x9f\x01\n" +
+	"\vClassWeight\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\ftotal_weight\x18\x02 \x01(\x04R\vtotalWeight\x12\x16\n" +
+	"\x06puzzle\x18\x03 \x01(\tR\x06puzzle\x12\x12\n" +
+	"\x04cost\x18\x04 \x01(\rR\x04cost\x12\x17\n" +
+	"\awork_ms\x18\x05 \x01(\x03R\x06workMs\x12\x14\n" +
+	"\x05trial\x18\x06 \x01(\bR\x05trial\"s\n" +
 	"\aRefusal\x12(\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x10.assay.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -9848,7 +10059,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -9937,7 +10148,9 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Counts)(nil),           // 84: assay.v1.Counts
 	(*ClassEpoch)(nil),       // 85: assay.v1.ClassEpoch
 	(*Epoch)(nil),            // 86: assay.v1.Epoch
-	(*Refusal)(nil),          // 87: assay.v1.Refusal
+	(*WeightsHead)(nil),      // 87: assay.v1.WeightsHead
+	(*ClassWeight)(nil),      // 88: assay.v1.ClassWeight
+	(*Refusal)(nil),          // 89: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	16,  // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -10057,12 +10270,14 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	84,  // 114: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
 	8,   // 115: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
 	85,  // 116: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	9,   // 117: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	118, // [118:118] is the sub-list for method output_type
-	118, // [118:118] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	87,  // 117: assay.v1.Epoch.weights:type_name -> assay.v1.WeightsHead
+	88,  // 118: assay.v1.WeightsHead.classes:type_name -> assay.v1.ClassWeight
+	9,   // 119: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	120, // [120:120] is the sub-list for method output_type
+	120, // [120:120] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -10101,7 +10316,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   78,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
