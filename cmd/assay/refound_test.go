@@ -15,6 +15,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/backup"
@@ -38,9 +39,10 @@ func forgetCommitOf(t *testing.T, data, id string) uint64 {
 	entries, err := log.Entries(first, last+1, math.MaxUint64)
 	noError(t, err)
 	entry := entries[slices.IndexFunc(entries, func(e *raftpb.Entry) bool { return bytes.Contains(e.GetData(), []byte(id)) })].GetIndex()
-	state, _, _ := log.InitialState()
-	state.Commit = new(entry - 1)
-	noError(t, errors.Join(log.Append(state, nil), log.Sync(), log.Close()))
+	meta, err := engine.ReadMeta(log)
+	noError(t, err)
+	meta.Committed = min(meta.Committed, entry-1)
+	noError(t, errors.Join(log.SetMeta(meta.Blob()), log.Sync(), log.Close()))
 	return entry
 }
 
@@ -55,6 +57,7 @@ func TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord(t *testing.T)
 	one, other := c.Layout.Data(leader), c.Layout.Data(3-leader)
 	expectOn(t, c, keeperCommand(), 0, "holds 0 settled", "backup", "--data", one, folder)
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "last-debit", "--deposit", "host-0", "7")
+	c.RunPast(c.Leader().GetNow() + 1) // a disk notes a commit when it takes a later entry
 	c.Stop(1)
 	c.Stop(2)
 	entry := forgetCommitOf(t, one, "last-debit")

@@ -74,7 +74,7 @@ func TestTheStoredFormatsStay(t *testing.T) {
 	}{
 		{&storedEntry{Closing, 12, true, []byte("x"), vote(voting.Locked)}, 1 + 8 + 1 + 9 + oneVoteBytes},
 		{&Snapshot{At: point, Stamp: 13, Generation: g, State: []byte("y"), Seals: []Seal{{Keeper: 4}}}, pointBytes + 8 + genBytes + 9 + 8 + 104},
-		{&meta{true, 14, state}, 1 + 8 + genBytes + 8 + 1 + pointBytes + 3*oneVoteBytes},
+		{&Meta{true, 14, state}, 1 + 8 + genBytes + 8 + 1 + pointBytes + 3*oneVoteBytes},
 	} {
 		data := encode(value.any)
 		hash.Write(data)

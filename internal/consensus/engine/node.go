@@ -92,7 +92,7 @@ type Node struct {
 	// state is as the latest write will leave it, and owed is what the latest durable one lets the keeper sign.
 	state voting.State
 	owed  []voting.Statement
-	// whole is as Whole in meta.
+	// whole is as Whole in Meta.
 	whole bool
 	// eras has each generation from the chain's base on.
 	eras  []era

@@ -21,9 +21,9 @@ func StateOf(snapshot []byte) ([]byte, error) {
 
 // Peek describes a log that wal.Peek has opened.
 func Peek(log *wal.Log) (*consensus.Peeked, error) {
-	var stored meta
+	stored, ofMeta := ReadMeta(log)
 	state, err := StateOf(log.SnapshotData())
-	err = errors.Join(err, decodeAs(formatMeta, log.Meta(), &stored))
+	err = errors.Join(err, ofMeta)
 	s := &stored.State
 	last, _ := log.LastIndex() // it cannot fail
 	p := &consensus.Peeked{State: state, Commit: stored.Committed, LastIndex: last, Closer: log}

@@ -15,7 +15,7 @@ func TestADiskRanksByTheLockThatItHolds(t *testing.T) {
 	first := snapshotAt(consensus.Origin{Index: 1, Roster: roster}, 0)
 	committed := NewItem(Batch, []byte("committed")).Link(0, true).After(first.At)
 	rank := func(view uint64, locks bool, batches ...string) consensus.Rank {
-		w := Write{first: 2, meta: meta{State: voting.Start(first.Generation)}}
+		w := Write{first: 2, meta: Meta{State: voting.Start(first.Generation)}}
 		w.meta.State.View = view
 		if locks {
 			w.meta.State.Lock = voting.Certificate{{Statement: voting.Statement{Kind: voting.Locked, View: 2, Block: committed}}}

@@ -41,14 +41,23 @@ type storedEntry struct {
 	ClosedBy voting.Certificate
 }
 
-// meta is what a keeper must remember beside its entries. They are stored together or not at all.
-type meta struct {
+// Meta is what a keeper must remember beside its entries. They are stored together or not at all.
+type Meta struct {
 	// Whole is set once the disk has held the whole record. One that is being refilled lacks it, however often it restarts.
 	Whole bool
 	// Committed may lag. It is learnt again.
 	Committed uint64
 	State     voting.State
 }
+
+// ReadMeta returns a log's Meta.
+func ReadMeta(log *wal.Log) (stored Meta, err error) {
+	err = decodeAs(formatMeta, log.Meta(), &stored)
+	return stored, err
+}
+
+// Blob returns m as a log holds it.
+func (m *Meta) Blob() []byte { return encodeAs(formatMeta, m) }
 
 // Bootstrap makes an empty log a founding member of a new record. It is for set-up only.
 // A keeper never calls it when it starts, so one that has lost its disk cannot found a second record.
@@ -61,7 +70,7 @@ func Bootstrap(log *wal.Log, members []uint64) error {
 		return errors.New("the data folder already holds a record")
 	}
 	first := snapshotAt(consensus.Origin{Index: 1, Roster: roster}, 0)
-	return Persist(log, []Write{{meta: meta{Whole: true, Committed: first.At.Index, State: voting.Start(first.Generation)}, install: first}})
+	return Persist(log, []Write{{meta: Meta{Whole: true, Committed: first.At.Index, State: voting.Start(first.Generation)}, install: first}})
 }
 
 // checkRoster takes a sorted list.
@@ -82,7 +91,7 @@ func checkRoster(ids []uint64) error {
 // Write is disk work. What it lets the keeper sign is signed only once Node.Written has it.
 type Write struct {
 	number uint64
-	meta   meta
+	meta   Meta
 	// entries replace all from the index first onwards.
 	first   uint64
 	entries []storedEntry
@@ -120,7 +129,7 @@ func Persist(log *wal.Log, writes []Write) error {
 }
 
 func (w Write) store(log *wal.Log) error {
-	blob := encodeAs(formatMeta, &w.meta)
+	blob := w.meta.Blob()
 	if w.install != nil {
 		return log.Restart(w.install.At.Index, encodeAs(formatSnapshot, w.install), blob)
 	}
@@ -180,8 +189,8 @@ func Entries(log *wal.Log, from, to uint64) iter.Seq2[consensus.Entry, error] {
 // load reads a log that is not empty.
 func (n *Node) load() error {
 	log := n.cfg.Log
-	var stored meta
-	if err := decodeAs(formatMeta, log.Meta(), &stored); err != nil {
+	stored, err := ReadMeta(log)
+	if err != nil {
 		return fmt.Errorf("the log's record of votes: %w", err)
 	}
 	snapshot, err := readSnapshot(log)
@@ -224,7 +233,7 @@ func (n *Node) diskEnd() consensus.DiskEnd {
 func (n *Node) persist(w Write) {
 	n.writes++
 	w.number, w.end = n.writes, n.diskEnd()
-	w.meta = meta{Whole: n.whole, Committed: n.committed, State: n.state}
+	w.meta = Meta{Whole: n.whole, Committed: n.committed, State: n.state}
 	if !w.isQuick {
 		n.storedCommitted = n.committed
 	}
