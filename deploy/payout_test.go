@@ -252,6 +252,20 @@ func TestARecordThatLacksTheNewestDebitOfItsOwnNetworkStopsThePay(t *testing.T) 
 	p.wantAllPaid(earned)
 }
 
+func TestARecordThatLacksJustAReturnGetsItAgain(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
+	p.wantExit("pay", 0, "Sent 300")
+	p.settle()
+	before := p.lastCheckpoint()
+	p.wantExit("sed -i 1s/sent/returned/ bank.log && pay --min 999", 0, "Returned 100")
+	p.Cluster = keepertest.New(t, keepertest.Options{From: before})
+	p.allow()
+	p.wantExit(fmt.Sprintf(`sed -Ei 's/"network":"[^"]+"/"network":"%x"/' payouts/*.payout; pay`, protocol.NetworkID(p.Network)), 0, "Sent 100")
+	p.wantAllPaid(earned)
+}
+
 func TestReconcilingSendsNoDebitThatTooFewKeepersHave(t *testing.T) {
 	t.Parallel()
 	p := newPayer(t, keepertest.New(t, keepertest.Options{Keepers: 5}))

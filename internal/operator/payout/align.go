@@ -46,6 +46,9 @@ func (r *run) alignWithRecord(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := r.confirmNewestReturns(ctx, all); err != nil {
+		return err
+	}
 	if r.keepersAway {
 		return nil
 	}
@@ -63,13 +66,43 @@ func (r *run) alignWithRecord(ctx context.Context) error {
 
 // lacksNewestDebit reports whether this network has lost a debit that it confirmed, as a lone keeper that is put back from a snapshot does.
 func (r *run) lacksNewestDebit(ctx context.Context, all []heading) (bool, error) {
+	newest := r.newestDebit(all)
+	if newest.ID == "" {
+		return false, nil
+	}
+	past, err := r.Payer.PastDebit(ctx, newest.ID)
+	return err == nil && past == nil, err
+}
+
+// newestDebit returns the last payout that this network has confirmed, or the zero heading.
+func (r *run) newestDebit(all []heading) heading {
 	for _, h := range slices.Backward(all) {
 		if h.Network == r.network && h.Rows > 0 {
-			past, err := r.Payer.PastDebit(ctx, h.ID)
-			return err == nil && past == nil, err
+			return h
 		}
 	}
-	return false, nil
+	return heading{}
+}
+
+// confirmNewestReturns repeats the returns that a record has lost though it has every debit, since they came after the newest.
+func (r *run) confirmNewestReturns(ctx context.Context, all []heading) error {
+	newest := r.newestDebit(all).Number
+	for _, h := range all {
+		if h.ReturnedBefore <= newest || r.keepersAway {
+			continue
+		}
+		p, err := r.folder.load(h)
+		if err != nil {
+			return err
+		}
+		err = r.repeatLostReturns(ctx, p)
+		if client.Retryable(err) {
+			r.stop(err) // what is debited can still be sent
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // confirm holds a payout to a record that is not known to have it, with all its returns.
@@ -82,6 +115,14 @@ func (r *run) confirm(ctx context.Context, h heading) error {
 		return err
 	}
 	// A later payout may have paid what these credits return. Without them, its debit would take that from the deposit.
+	if err := r.repeatLostReturns(ctx, p); err != nil {
+		return err
+	}
+	p.Network = r.network
+	return r.folder.save(p)
+}
+
+func (r *run) repeatLostReturns(ctx context.Context, p *payout) error {
 	returns := p.in(returned)
 	for i, err := range r.creditAll(ctx, p, returns, r.creditIfLost) {
 		if client.Retryable(err) {
@@ -91,8 +132,7 @@ func (r *run) confirm(ctx context.Context, h heading) error {
 			return fmt.Errorf("%w: the return of %s cannot be repeated: %w", ErrMismatch, describe(p, returns[i]), err)
 		}
 	}
-	p.Network = r.network
-	return r.folder.save(p)
+	return nil
 }
 
 func (r *run) debitAsBefore(ctx context.Context, p *payout) error {

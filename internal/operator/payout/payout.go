@@ -82,6 +82,9 @@ type heading struct {
 	// Debited is set once it is known which rows the debit took. Network is the last that is known to have that debit.
 	Debited bool   `json:"debited"`
 	Network string `json:"network,omitempty"`
+	// ReturnedBefore is the number of the first payout that is debited after all of this one's returns, or 0 if it has none.
+	// A record that has that debit has those returns.
+	ReturnedBefore uint64 `json:"returned_before,omitempty"`
 	// GuessedID is set if only the name of a script's file says what the debit's ID was.
 	GuessedID bool `json:"guessed_id,omitempty"`
 	// LastNews is when the bank last said something new of a payment, and LastLook when it was asked about all once the watch was over.

@@ -35,6 +35,7 @@ func (r *run) giveBack(ctx context.Context, p *payout) error {
 		}
 		m.State, m.ReturnedTo = returned, cmp.Or(r.ReturnTo[m.ID], m.ReturnedTo)
 		r.Returned.add(m)
+		p.ReturnedBefore = r.last + 1
 	}
 	return r.folder.save(p)
 }
