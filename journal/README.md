@@ -37,6 +37,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [An order's ID belongs to its key's role](roles.md) | No key takes or voids another role's ID, and a repeat stays safe. |
 | [A flood captures no committee](idle-slots.md) | Slots cover nothing in step with the weight that is missing. |
 | [What a cheat still gains](what-a-cheat-still-gains.md) | A second key and a flood under a pool, and what each cure costs. |
+| [One keeper's word](one-keepers-word.md) | Without a quorum the explorer shows what two keepers have alike. A plain look-up cannot be mended. |
 | [Quick tests by default](quick-tests.md) | Slow tests and wide sweeps need a switch, and no known issue passes either way. |
 | [The testers of version 7](testers-of-version-7.md) | Each find, and what became of it. |
 

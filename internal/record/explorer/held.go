@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -54,7 +55,7 @@ func (r *record) statusOf(e *pb.Epoch) int {
 // hold makes a head that of the held record. A lone keeper may be behind what pages have shown, so the open epoch never goes back.
 func (r *record) hold(h head) {
 	known := r.heldHead.Load().open
-	if own := h.status.GetEpoch(); isFurther(own, known) {
+	if own := h.status.GetEpoch(); compareProgress(own, known) > 0 {
 		known = own
 	}
 	if h.open == nil {
@@ -66,14 +67,50 @@ func (r *record) hold(h head) {
 	r.heldHead.Store(&h)
 }
 
-func isFurther(a, b *pb.Epoch) bool {
+// openEpochs returns the open epoch as the lone keeper has it, and as each witness that answers does. It returns none if no keeper is the lone one.
+func (r *record) openEpochs(ctx context.Context, lone *pb.Epoch) []*pb.Epoch {
+	s := r.source.Load()
+	if s.lone == 0 {
+		return nil
+	}
+	all := []*pb.Epoch{lone}
+	r.isGainsaid(ctx, func(ctx context.Context, witness *client.Client) (bool, error) {
+		status, err := witness.GetStatus(ctx, new(pb.GetStatusRequest))
+		if status.GetEpoch() != nil {
+			all = append(all, status.GetEpoch())
+		}
+		return proto.Equal(status.GetEpoch(), lone), err
+	})
+	return all
+}
+
+// backed returns the furthest open epoch that two keepers have alike, if any, and the highest number that two have reached.
+// One keeper's word counts only if no other answers.
+func backed(words []*pb.Epoch) (open *pb.Epoch, reached uint64) {
+	switch len(words) {
+	case 0:
+		return nil, 0
+	case 1:
+		return words[0], words[0].GetNumber()
+	}
+	slices.SortFunc(words, func(a, b *pb.Epoch) int { return compareProgress(b, a) })
+	reached = words[1].GetNumber()
+	for i, e := range words {
+		if slices.ContainsFunc(words[i+1:], func(other *pb.Epoch) bool { return proto.Equal(e, other) }) {
+			return e, reached
+		}
+	}
+	return nil, reached
+}
+
+func compareProgress(a, b *pb.Epoch) int {
 	return cmp.Or(
 		cmp.Compare(a.GetNumber(), b.GetNumber()),
 		cmp.Compare(a.GetPhase(), b.GetPhase()),
 		cmp.Compare(progressOf(a).outcomes, progressOf(b).outcomes),
 		cmp.Compare(progressOf(a).accepted, progressOf(b).accepted),
 		cmp.Compare(a.GetCounts().GetSlotsVoted(), b.GetCounts().GetSlotsVoted()),
-	) > 0
+	)
 }
 
 // question identifies a request.

@@ -272,6 +272,33 @@ func TestWithoutAQuorumTheExplorerShowsNoWordThatAnotherKeeperGainsays(t *testin
 	}
 }
 
+func TestWithoutAQuorumOneFalseStatusDoesNotMoveTheOpenEpoch(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	s := newSite(t, keepertest.Options{Keepers: 6})
+	s.Play()
+	for id := range uint64(3) {
+		s.Stop(id + 4)
+	}
+	s.Until("no keeper serves", func() bool {
+		return !slices.ContainsFunc([]uint64{1, 2, 3}, func(id uint64) bool { return client.Serves(s.Answer(id)) })
+	})
+	r := newRecord(t.Context(), s.Client)
+	r.client = s.Client.Share(client.Options{Patience: time.Minute, Observe: func(a client.Attempt) {
+		if status, _ := a.Response.(*pb.GetStatusResponse); status.GetKeeper() == 1 {
+			status.Applied, status.Epoch.Number = 1_000_000, 1_000_000
+		}
+	}})
+	s.Until("the explorer holds an open epoch", func() bool {
+		r.chooseSource()
+		r.readHead()
+		return r.heldHead.Load().open != nil
+	})
+	if open, settled := r.heldHead.Load().open.GetNumber(), r.settled.Load(); open != 2 || settled != 1 {
+		t.Errorf("it has epoch %d open, and %d settled", open, settled)
+	}
+}
+
 func TestOneFalseStatusSpoilsNoPageBesideAQuorum(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})

@@ -122,13 +122,17 @@ func (r *record) readHead() (h head) {
 		h.open = answer.GetEpoch()
 		return err
 	})
-	if h.open == nil {
-		h.err = cmp.Or(h.err, errNoQuorum)
-	} else {
+	reached := h.open.GetNumber()
+	if h.open != nil {
 		r.unserved.Store(false)
+	} else {
+		h.err = cmp.Or(h.err, errNoQuorum)
+		if h.status != nil {
+			h.status.Epoch, reached = backed(r.openEpochs(ctx, h.status.GetEpoch()))
+		}
+		reached = max(reached, r.settled.Load()+1)
 	}
-	unconfirmed := max(r.settled.Load()+1, h.status.GetEpoch().GetNumber())
-	r.settled.Store(cmp.Or(h.open.GetNumber(), unconfirmed) - 1)
+	r.settled.Store(reached - 1)
 	r.hold(h)
 	return h
 }
