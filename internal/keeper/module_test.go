@@ -63,6 +63,20 @@ func TestKeepersLogNoModuleThatIsNotValidOrIsSlowToCompile(t *testing.T) {
 	}
 }
 
+func TestOnlyRules7TakeALongModule(t *testing.T) {
+	t.Parallel()
+	for _, onRules6 := range []bool{true, false} {
+		c, module := keepertest.New(t, keepertest.Options{OnRaft: onRules6}), wasmtest.Named("long")
+		params := c.Epoch().GetParams()
+		params.Puzzle = puzzle.ModuleKind(module)
+		order := c.Operator.Order(&pb.Order{Id: "long", Epoch: 1, Params: params, Module: module})
+		_, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: order})
+		if onRules6 != (err != nil) || onRules6 && !strings.Contains(err.Error(), "needs rules 7") {
+			t.Errorf("under rules 6 (%v), the order gives %v", onRules6, err)
+		}
+	}
+}
+
 func TestAKeeperReportsAModuleThatFailsUntilItIsReplaced(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()

@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
 )
 
 // keyWriters is how many host keys are written at once, to share the waits for the disk.
@@ -162,7 +163,7 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 	if s.Backup != 0 && genesis.GetVersion() >= protocol.Version7 {
 		genesis.ListedBackups = []*pb.ListedBackup{{Id: s.Backup}}
 	}
-	return genesis, protocol.CheckVersion("the backup", genesis.GetVersion())
+	return genesis, cmp.Or(protocol.CheckVersion("the backup", genesis.GetVersion()), load.CheckRules(s.Module, genesis.GetVersion()))
 }
 
 // hostKey returns the public half of the key at path, which it makes if need be.

@@ -26,6 +26,14 @@ func From(module []byte) Source {
 	return func(context.Context, string) ([]byte, error) { return module, nil }
 }
 
+// CheckRules refuses a module that a keeper of the given rules may be unable to load.
+func CheckRules(module []byte, rules uint32) error {
+	if rules < protocol.Version7 && wasm.IsLong(module) {
+		return fmt.Errorf("a module that exports long_unit needs rules 7, and the network has rules %d: upgrade it first", rules)
+	}
+	return nil
+}
+
 // Puzzle returns the puzzle of some settings. It asks the source only for a module that this process has not compiled yet.
 func Puzzle(ctx context.Context, params *pb.Params, source Source) (puzzle.Puzzle, error) {
 	if !puzzle.IsModule(params.GetPuzzle()) {

@@ -8,7 +8,7 @@ import "context"
 const stepsPerRefuel = 1 << 20
 
 // tank hands out one unit's steps. It travels in the context of the call.
-type tank struct{ granted uint64 }
+type tank struct{ granted, most uint64 }
 
 type tankKey struct{}
 
@@ -20,12 +20,12 @@ func (t *tank) used(fuel uint64) uint64 { return t.granted - fuel }
 func refuel(ctx context.Context, stack []uint64) {
 	t := ctx.Value(tankKey{}).(*tank)
 	used := t.used(stack[0])
-	if used > MaxSteps {
+	if used > t.most {
 		panic(ErrSteps)
 	}
 	if err := ctx.Err(); err != nil {
 		panic(err)
 	}
-	t.granted = min(used+stepsPerRefuel, MaxSteps)
+	t.granted = min(used+stepsPerRefuel, t.most)
 	stack[0] = t.granted - used
 }

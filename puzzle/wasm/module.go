@@ -34,6 +34,8 @@ const (
 	MaxSize = puzzle.MaxModuleSize
 	// MaxSteps is the most steps that a unit may take. A step is about one instruction.
 	MaxSteps = meter.MaxSteps
+	// MaxLongSteps takes its place in a module that exports its function as long_unit.
+	MaxLongSteps = meter.MaxLongSteps
 	// MaxMemory is the most bytes of memory that a unit may have.
 	MaxMemory = meter.MaxPages * meter.PageSize
 )
@@ -41,7 +43,8 @@ const (
 // Module is a benchmark that is ready to run. It is safe for concurrent use,
 // and the garbage collector frees all that it holds.
 type Module struct {
-	hash [sha256.Size]byte
+	hash      [sha256.Size]byte
+	mostSteps uint64
 	// engines has the fastest first.
 	engines    []engine
 	uncompiled error
@@ -74,14 +77,14 @@ func Load(ctx context.Context, binary []byte) (*Module, error) {
 	if err != nil {
 		return nil, fmt.Errorf("prepare the module for the interpreter: %w", err)
 	}
-	m, metered := &Module{hash: sha256.Sum256(binary)}, parsed.Metered()
-	if compiler, err := newCompiler(ctx, metered); err == nil {
+	m, metered := &Module{hash: sha256.Sum256(binary), mostSteps: parsed.MostSteps()}, parsed.Metered()
+	if compiler, err := newCompiler(ctx, metered, m.mostSteps); err == nil {
 		m.engines = append(m.engines, engine{compilerName, compiler})
 	} else {
 		m.uncompiled = fmt.Errorf("the module cannot be compiled here: %w", err)
 	}
 	lastResort := onDemand(func() (runFunc, error) {
-		return newWazero(context.Background(), wazero.NewRuntimeConfigInterpreter(), metered)
+		return newWazero(context.Background(), wazero.NewRuntimeConfigInterpreter(), metered, m.mostSteps)
 	})
 	m.engines = append(m.engines, engine{interpreterName, interpreter}, engine{lastResortName, lastResort})
 	return m, nil
@@ -140,6 +143,15 @@ func recoverInto(err *error) {
 // Uncompiled returns why this machine has no compiled code for the module, or nil if it has.
 // Without it units give the same outputs, and take many times as long.
 func (m *Module) Uncompiled() error { return m.uncompiled }
+
+// MostSteps returns the limit on a unit's steps.
+func (m *Module) MostSteps() uint64 { return m.mostSteps }
+
+// IsLong reports whether a file is a module that has [MaxLongSteps].
+func IsLong(binary []byte) bool {
+	parsed, err := parse(binary)
+	return err == nil && parsed.Long()
+}
 
 // Hash returns the SHA-256 of the module's file, by which a network names it.
 func (m *Module) Hash() [sha256.Size]byte { return m.hash }

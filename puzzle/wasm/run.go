@@ -9,12 +9,13 @@ import (
 	"strings"
 
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
 )
 
 // Why a unit fails.
 var (
 	ErrTrap    = errors.New("it trapped")
-	ErrSteps   = fmt.Errorf("it took more than %d steps", MaxSteps)
+	ErrSteps   = errors.New("it ran too long")
 	ErrStack   = errors.New("its calls went too deep")
 	ErrAddress = errors.New("it returned an address outside its memory")
 )
@@ -126,12 +127,18 @@ func (m *Module) ask(ctx context.Context, engines []engine, unit puzzle.Unit, co
 func (m *Module) note(index uint64, cost uint32, result Result) {
 	m.lastSteps.Store(result.Steps)
 	if result.Failure != nil {
-		failure := failureAt(index, cost, result.Failure)
+		failure := m.failureAt(index, cost, result.Failure)
 		m.lastFailure.Store(&failure)
 		m.failures.Add(1)
 	}
 }
 
-func failureAt(index uint64, cost uint32, failure error) error {
+func (m *Module) failureAt(index uint64, cost uint32, failure error) error {
+	if errors.Is(failure, ErrSteps) {
+		failure = fmt.Errorf("%w: more than %d steps", failure, m.mostSteps)
+		if m.mostSteps < MaxLongSteps {
+			failure = fmt.Errorf("%w. A function that is exported as %q has %d", failure, meter.ExportLongUnit, uint64(MaxLongSteps))
+		}
+	}
 	return fmt.Errorf("unit %d fails at cost %d: %w", index, cost, failure)
 }

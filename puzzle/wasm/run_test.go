@@ -66,6 +66,31 @@ func TestStepsAreCountedExactly(t *testing.T) {
 	}
 }
 
+// With these, long.wat takes all the steps that it may.
+const lastLongCost, lastLongIndex = wasm.MaxLongSteps/1000 - 1, 984
+
+func TestALongUnitHasTenTimesTheStepsInEveryEngine(t *testing.T) {
+	testmode.Full(t)
+	for _, engine := range []int{wasm.Compiler, wasm.Interpreter, wasm.WazeroInterpreter} {
+		m := load(wasmtest.Named("long")).With(engine)
+		if got := run(m, lastLongIndex, lastLongCost); got.Steps != wasm.MaxLongSteps || got.Failure != nil {
+			t.Errorf("in engine %d, the longest unit gave %+v", engine, got)
+		}
+		if got := run(m, lastLongIndex+1, lastLongCost); !errors.Is(got.Failure, wasm.ErrSteps) {
+			t.Errorf("in engine %d, one step too many gave %+v", engine, got)
+		}
+	}
+}
+
+// A stored module may have such an export by chance.
+func TestAModuleThatAlsoExportsUnitKeepsItsLimit(t *testing.T) {
+	both := load(bytes.Replace(wasmtest.Named("long"), []byte("UNIT"), []byte("unit"), 1))
+	_, err := both.TryUnit(t.Context(), puzzle.Job{}, 0, wasm.MaxSteps/1000)
+	if !errors.Is(err, wasm.ErrSteps) || !strings.Contains(err.Error(), `exported as "long_unit"`) {
+		t.Errorf("a unit of too many steps gives %v", err)
+	}
+}
+
 // deepest is the most calls that stack.wat can nest.
 const deepest = (1<<19 - 80) / 79
 

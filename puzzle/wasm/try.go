@@ -16,7 +16,7 @@ func (m *Module) TryUnit(ctx context.Context, job puzzle.Job, index uint64, cost
 		result, err = m.Run(ctx, job, index, cost)
 		return err
 	})
-	return judge(index, cost, result, err)
+	return m.judge(index, cost, result, err)
 }
 
 // TryConfirmed is [Module.TryUnit] with [Module.Confirm]. It is an error too if any engine gives another output.
@@ -26,20 +26,20 @@ func (m *Module) TryConfirmed(ctx context.Context, job puzzle.Job, index uint64,
 		result, err = m.Confirm(ctx, job, index, cost)
 		return err
 	})
-	return judge(index, cost, result, err)
+	return m.judge(index, cost, result, err)
 }
 
-func judge(index uint64, cost uint32, result Result, err error) (Result, error) {
+func (m *Module) judge(index uint64, cost uint32, result Result, err error) (Result, error) {
 	switch {
 	case errors.Is(err, puzzle.ErrSlow):
-		return result, fmt.Errorf("unit %d takes over %v at cost %d, and should take about a millisecond", index, puzzle.UnitLimit, cost)
+		return result, fmt.Errorf("unit %d takes over %v at cost %d, and should take under a second", index, puzzle.UnitLimit, cost)
 	case err != nil:
 		return result, err
 	case result.Outvoted != "":
 		return result, fmt.Errorf("%s gets unit %d wrong on this processor, so hosts that have one would lose their claims: build the module with other options",
 			result.Outvoted, index)
 	case result.Failure != nil:
-		return result, failureAt(index, cost, result.Failure)
+		return result, m.failureAt(index, cost, result.Failure)
 	case puzzle.Failed(result.Output[:]):
 		return result, fmt.Errorf("the output of unit %d begins with 4 zero bytes, which mark a unit that failed and earn nothing", index)
 	}

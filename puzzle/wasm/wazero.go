@@ -18,21 +18,22 @@ import (
 
 // inWazero is a metered module in one of wazero's engines.
 type inWazero struct {
-	runtime  wazero.Runtime
-	compiled wazero.CompiledModule
+	runtime   wazero.Runtime
+	compiled  wazero.CompiledModule
+	mostSteps uint64
 }
 
 // newCompiler asks for the compiler by name. Left to choose, wazero would take its interpreter without a word.
-func newCompiler(ctx context.Context, metered []byte) (runFunc, error) {
+func newCompiler(ctx context.Context, metered []byte, mostSteps uint64) (runFunc, error) {
 	if runtime.GOARCH == "amd64" && !cpu.X86.HasSSE41 {
 		return nil, errors.New("this processor lacks SSE4.1")
 	}
-	return newWazero(ctx, wazero.NewRuntimeConfigCompiler(), metered)
+	return newWazero(ctx, wazero.NewRuntimeConfigCompiler(), metered, mostSteps)
 }
 
-func newWazero(ctx context.Context, config wazero.RuntimeConfig, metered []byte) (_ runFunc, err error) {
+func newWazero(ctx context.Context, config wazero.RuntimeConfig, metered []byte, mostSteps uint64) (_ runFunc, err error) {
 	defer recoverInto(&err)
-	w := inWazero{runtime: wazero.NewRuntimeWithConfig(ctx, config)}
+	w := inWazero{runtime: wazero.NewRuntimeWithConfig(ctx, config), mostSteps: mostSteps}
 	i64 := []api.ValueType{api.ValueTypeI64}
 	_, err = w.runtime.NewHostModuleBuilder(meter.ImportModule).
 		NewFunctionBuilder().WithGoFunction(api.GoFunc(refuel), i64, i64).Export(meter.ImportRefuel).
@@ -67,7 +68,7 @@ func (w inWazero) run(ctx context.Context, unit puzzle.Unit, cost uint32) (Resul
 	}
 	defer instance.Close(ctx)
 
-	var fuel tank
+	fuel := tank{most: w.mostSteps}
 	output, err := call(context.WithValue(ctx, tankKey{}, &fuel), instance, argumentsOf(unit, cost))
 	result := Result{Output: output, Failure: failureOf(instance, err), Memory: instance.Memory().Size()}
 	if err != nil && result.Failure == nil {

@@ -16,6 +16,9 @@ func checkModule(view *ledger.View, o *pb.Order) error {
 	if len(o.GetModule()) == 0 {
 		return nil
 	}
+	if err := load.CheckRules(o.GetModule(), view.Rules()); err != nil {
+		return pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
+	}
 	kind := o.GetParams().GetPuzzle()
 	if err := wasm.Admit(o.GetModule()); err != nil && view.Module(kind) == nil {
 		return pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)

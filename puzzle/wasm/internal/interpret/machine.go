@@ -115,13 +115,13 @@ func (m *machine) charge(steps uint64) {
 }
 
 func (m *machine) look() {
-	if m.steps > meter.MaxSteps {
+	if m.steps > m.MostSteps {
 		stop(ErrSteps)
 	}
 	if err := m.ctx.Err(); err != nil {
 		stop(err)
 	}
-	m.nextLook = min(m.steps+stepsBetweenLooks, meter.MaxSteps)
+	m.nextLook = min(m.steps+stepsBetweenLooks, m.MostSteps)
 }
 
 // call runs a function whose arguments begin at a slot, and leaves its result there.

@@ -8,8 +8,8 @@ package meter
 
 // The limits on a unit. They decide outputs, so they can never change.
 const (
-	// MaxSteps is the most steps.
-	MaxSteps = 1_000_000_000
+	// MaxSteps is the most steps, and MaxLongSteps the most in a module that exports [ExportLongUnit].
+	MaxSteps, MaxLongSteps = 1_000_000_000, 10_000_000_000
 	// MaxPages is the most memory, in pages of 64 KiB.
 	MaxPages = 1024
 	// PageSize is the bytes of one page.
@@ -54,6 +54,10 @@ const (
 	maxFunctionMerges = 1 << 17
 	maxMerges         = 1 << 18
 )
+
+// ExportLongUnit is what a module exports in place of [ExportUnit] to have more steps.
+// Releases before version 7 refuse such a module, where they would otherwise give other outputs.
+const ExportLongUnit = "long_unit"
 
 // The names under which the rewritten module imports and exports.
 const (

@@ -3,6 +3,7 @@ package meter
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -145,15 +146,36 @@ func (m *Module) readSection(id byte, r *reader) {
 	}
 }
 
+// Long reports whether the module has [MaxLongSteps].
+func (m *Module) Long() bool {
+	_, hasUnit := m.exports[ExportUnit]
+	return !hasUnit
+}
+
+// MostSteps returns the limit on a unit's steps.
+func (m *Module) MostSteps() uint64 {
+	if m.Long() {
+		return MaxLongSteps
+	}
+	return MaxSteps
+}
+
+func (m *Module) unitName() string {
+	if m.Long() {
+		return ExportLongUnit
+	}
+	return ExportUnit
+}
+
 func (m *Module) checkExports() error {
-	unit, hasUnit := m.exports[ExportUnit]
+	unit, hasUnit := m.exports[m.unitName()]
 	switch {
 	case !hasUnit || unit.kind != kindFunction:
 		return errors.New(`it exports no function named "unit"`)
 	case unit.index >= uint32(len(m.functions)):
 		return errDamaged
 	case m.functions[unit.index].Type != unitSignature:
-		return errors.New(`its "unit" must take five i64 and an i32 (the job's four words, the unit's number and the cost), and return an i32`)
+		return fmt.Errorf("its %q must take five i64 and an i32 (the job's four words, the unit's number and the cost), and return an i32", m.unitName())
 	case m.exports[ExportMemory].kind != kindMemory:
 		return errors.New(`it exports no memory named "memory"`)
 	}

@@ -15,6 +15,8 @@ type Program struct {
 	// Start is nil if there is no start function.
 	Start *uint32
 	Unit  uint32
+	// MostSteps is the limit on a unit's steps.
+	MostSteps uint64
 }
 
 // Type has a byte for each parameter and result of a function.
@@ -97,7 +99,7 @@ func (i instruction) decoded() Instruction {
 func (m *Module) Program() *Program {
 	p := &Program{
 		Types: m.types, Table: make([]*uint32, m.tableSize), Pages: m.pages, MostPages: m.mostPages, Data: m.data,
-		Unit: m.exports[ExportUnit].index,
+		Unit: m.exports[m.unitName()].index, MostSteps: m.MostSteps(),
 	}
 	if m.sections[sectionStart] != nil {
 		p.Start = &m.start

@@ -60,7 +60,7 @@ func (m *Module) exportSection() []byte {
 		return w
 	}
 	entries := [][]byte{
-		entry(ExportUnit, kindFunction, movedUp(m.exports[ExportUnit].index)),
+		entry(ExportUnit, kindFunction, movedUp(m.exports[m.unitName()].index)),
 		entry(ExportMemory, kindMemory, 0),
 		entry(ExportFuel, kindGlobal, m.fuelGlobal()),
 		entry(ExportStack, kindGlobal, m.stackGlobal()),
