@@ -30,6 +30,8 @@ var rightOfField = map[protoreflect.Name]pb.Right{
 	"hold_epoch": pb.Right_RIGHT_HOLD,
 	"leases":     pb.Right_RIGHT_LEASE,
 	"freeze":     pb.Right_RIGHT_FREEZE,
+	"bans":       pb.Right_RIGHT_BAN,
+	"unbans":     pb.Right_RIGHT_BAN,
 }
 
 // freeFields need no right by themselves. Each transfer needs its own.

@@ -17,7 +17,7 @@ const NoRole = ""
 // rightsByRank lists the rights that can name a role, the one that does most first.
 var rightsByRank = []pb.Right{
 	pb.Right_RIGHT_DEBIT, pb.Right_RIGHT_REWARD, pb.Right_RIGHT_DEPOSIT, pb.Right_RIGHT_LEASE,
-	pb.Right_RIGHT_FREEZE, pb.Right_RIGHT_HOLD, pb.Right_RIGHT_NAME, pb.Right_RIGHT_APPROVE,
+	pb.Right_RIGHT_FREEZE, pb.Right_RIGHT_BAN, pb.Right_RIGHT_HOLD, pb.Right_RIGHT_NAME, pb.Right_RIGHT_APPROVE,
 }
 
 // RoleOf returns the role of a granted key under some rules: the one that its grant names, or else its highest right.

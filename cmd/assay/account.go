@@ -39,6 +39,9 @@ func accountCommand() *cobra.Command {
 			return err
 		}
 		a := answer.GetAccount()
+		if a.Ban, err = explain.BanOn(cmd.Context(), c, a); err != nil {
+			return err
+		}
 		if *asJSON {
 			return printJSON(cmd, a)
 		}
@@ -53,6 +56,9 @@ func accountCommand() *cobra.Command {
 		}
 		if absence := explain.Absence(a.GetAbsence()); absence != "" {
 			text += "absence  " + absence + "\n"
+		}
+		if a.GetBan() != nil {
+			text += "ban      " + protocol.DescribeBan(a.GetKey(), a.GetBan()) + "\n"
 		}
 		if a.GetPayee() != nil {
 			text += describePayee(a, nil)

@@ -38,13 +38,7 @@ and they add up to what the books held then. Payable is the part of the earnings
 		if err != nil {
 			return err
 		}
-		return accountListing.print(cmd, format, func(yield func(*pb.Account, error) bool) {
-			for _, a := range accounts {
-				if !yield(a, nil) {
-					return
-				}
-			}
-		})
+		return accountListing.printAll(cmd, format, accounts)
 	}
 	return cmd
 }

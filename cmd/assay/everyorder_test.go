@@ -47,6 +47,9 @@ var orderKinds = []orderKind{
 	{command: "debit --id x golf 150000 --deposit", unlock: "credit --id u golf 900000", later: "credit --id y golf 5"},
 	{command: "debit --id x --csv ROWS", later: "credit --id y golf 5"},
 	{command: "lease --id x host-0 --epochs 9", later: "lease --id y host-0 --epochs 2"},
+	{command: "ban golf --reason fraud --until 2100-01-01", later: "unban golf"},
+	{command: "ban acme --reason fraud", later: "ban acme --reason sanctions"},
+	{command: "unban golf", before: "ban golf --reason fraud", later: "ban golf --reason again"},
 	{command: "params --fee 9 --at-once", later: "params --fee 8 --at-once"},
 	{command: "class add gpu", later: "class retire gpu"},
 	{command: "class retire gpu", before: "class add gpu", later: "class add gpu"},
@@ -241,7 +244,7 @@ func (s *shop) parse(line string) (*cobra.Command, []string) {
 	return map[string]func() *cobra.Command{
 		"credit": creditCommand, "debit": debitCommand, "lease": leaseCommand, "params": paramsCommand, "class": classCommand, "hold": holdCommand,
 		"release": releaseCommand, "reset-peak": resetPeakCommand, "payouts": payoutsCommand, "keys": keysCommand, "owner": ownerCommand, "host": hostCommand, "draft": draftCommand,
-		"upgrade": upgradeCommand, "backups": backupsCommand, "keepers": keepersCommand, "status": statusCommand,
+		"ban": banCommand, "unban": unbanCommand, "upgrade": upgradeCommand, "backups": backupsCommand, "keepers": keepersCommand, "status": statusCommand,
 	}[args[0]](), args[1:]
 }
 

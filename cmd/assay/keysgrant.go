@@ -125,7 +125,7 @@ func (f grantFlags) parse(now time.Time) (*pb.Grant, error) {
 		badRole = protocol.CheckRole(f.role)
 	}
 	grant.Limit, badLimit = parseLimit(f.limit, grant.Rights)
-	grant.Until, badEnd = parseGrantsEnd(f.until, now)
+	grant.Until, badEnd = parseEnd(f.until, now)
 	return grant, errors.Join(badLimit, badEnd, badRole)
 }
 
@@ -148,7 +148,7 @@ func parseLimit(text string, rights []pb.Right) (uint64, error) {
 	return limit, nil
 }
 
-func parseGrantsEnd(text string, now time.Time) (int64, error) {
+func parseEnd(text string, now time.Time) (int64, error) {
 	if text == "" {
 		return 0, nil
 	}

@@ -61,3 +61,13 @@ func (l listing[Item, Flat]) print(cmd *cobra.Command, format listFormat, items 
 	}
 	return errors.Join(table.Flush(), out.Flush())
 }
+
+func (l listing[Item, Flat]) printAll(cmd *cobra.Command, format listFormat, items []Item) error {
+	return l.print(cmd, format, func(yield func(Item, error) bool) {
+		for _, item := range items {
+			if !yield(item, nil) {
+				return
+			}
+		}
+	})
+}

@@ -29,7 +29,8 @@ Scores, rewards and states are those of the last settled epoch:
   failed   its claim was not, or its bond was burnt; "assay explain" says why
   missing  it has worked before, and made no claim
   new      it has never worked
-  stopped  it has no allowance`,
+  stopped  it has no allowance
+  banned   it or its owner has a ban now; "assay bans" says why`,
 	}
 	asJSON := jsonFlag(cmd)
 	only := cmd.Flags().StringSlice("state", nil, "list only the machines in these `states`, such as missing,failed")
@@ -54,7 +55,7 @@ Scores, rewards and states are those of the last settled epoch:
 		if err != nil {
 			return err
 		}
-		epoch, fleet, err := owner.WithHealth(cmd.Context(), c, machines)
+		epoch, fleet, err := owner.WithHealth(cmd.Context(), c, account, machines)
 		if err != nil {
 			return err
 		}
@@ -98,6 +99,9 @@ func printOwnerJSON(cmd *cobra.Command, account *pb.Account, fleet []owner.Machi
 func printOwner(w io.Writer, account *pb.Account, key ed25519.PrivateKey, fleet []owner.Machine, epoch uint64) error {
 	fmt.Fprintf(w, "Owner %s has %d, of which %d is earnings.\n", accountLabel(account), account.GetBalance(), account.GetEarnings())
 	fmt.Fprint(w, ownersKeysText(account))
+	if account.GetBan() != nil {
+		fmt.Fprintln(w, "banned  ", protocol.BanTerms(account.GetBan()))
+	}
 	if account.GetPayee() != nil {
 		fmt.Fprint(w, describePayee(account, key))
 	}

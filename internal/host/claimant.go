@@ -24,6 +24,7 @@ type claimant struct {
 	outputs *outputs
 
 	warnedOfFailures bool
+	warnedOfBan      bool
 	// allowed is used only if the plan has a rate.
 	allowed allowance
 	// supervisor is nil without a runner.
@@ -145,6 +146,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	c.resumeClaim(v)
 	c.noteLostClaim(v)
 	c.noteScore(v)
+	c.noteBan(v)
 	claimable := c.claimable()
 	goal := c.goal(v)
 	c.lookIfFundsRunOut(ctx, goal)

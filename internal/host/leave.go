@@ -94,7 +94,7 @@ func (t *term) began() bool { return t.host.beganIn.Load() == t.epoch.GetNumber(
 // staysOut reports whether the term is to make no claim. A goodbye on the record may have come from elsewhere.
 func (t *term) staysOut(v *view) bool {
 	leaves := v.leaving || v.standing.GetLeaving()
-	return (leaves && !t.began() || v.lacksClass || t.rests(v)) && !t.hasClaim(v)
+	return (leaves && !t.began() || v.lacksClass || t.rests(v) || v.banned()) && !t.hasClaim(v)
 }
 
 // reserveClaim reports whether the term may post a claim. If so, a goodbye waits for the seal.

@@ -119,7 +119,7 @@ func (h *Host) needsStanding(news *pb.Epoch) bool {
 	if news.GetSeal() != nil {
 		return v.epoch.GetSeal() == nil || !protocol.SameAttempt(v.epoch, news)
 	}
-	mayStayOut := v.leaving || v.moving || v.lacksClass || v.standing.GetLeaving() || h.config.RestWhenLeased
+	mayStayOut := v.leaving || v.moving || v.lacksClass || v.standing.GetLeaving() || h.config.RestWhenLeased || v.standing.GetBan() != nil
 	return mayStayOut && news.GetRevision() != v.epoch.GetRevision()
 }
 

@@ -59,7 +59,7 @@ func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *strin
 	case r.GetStanding() != nil:
 		next.standing, next.madeAfter = r.GetStanding(), madeAfter
 	case !protocol.SameAttempt(v.epoch, next.epoch):
-		next.standing = &pb.Standing{Account: v.standing.GetAccount(), OwnerChanging: v.standing.GetOwnerChanging()}
+		next.standing = &pb.Standing{Account: v.standing.GetAccount(), OwnerChanging: v.standing.GetOwnerChanging(), Ban: v.standing.GetBan()}
 	}
 	next.enterClass(wantedClass)
 	next.clock = v.clock.set(r.GetNow(), madeAfter)

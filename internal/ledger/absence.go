@@ -93,7 +93,7 @@ func (s *state) settleAbsence(of *account, next *pb.Account, class *classSettlem
 		return
 	}
 	// A key with neither weight nor claim has no payout.
-	now, p := s.number(), &pb.Payout{Left: of.read().leaving}
+	now, p := s.number(), &pb.Payout{Left: of.read().leaving, Banned: s.bannedNext(of)}
 	class.excuse(p, of)
 	if of.position != absent {
 		p = s.payouts[of.position]

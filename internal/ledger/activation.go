@@ -136,7 +136,7 @@ func (v *View) CheckFields(cmd *pb.Command) error {
 	if err != nil {
 		return malformed("%v", err)
 	}
-	if protocol.HasLaterField(encoded, cmd.ProtoReflect().Descriptor(), v.rules()) {
+	if protocol.HasLaterField(encoded, cmd.ProtoReflect().Descriptor(), v.rules()) || checkRightsUnder(v.rules(), cmd) != nil {
 		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "this needs later rules than %d, which the operator has not activated", v.rules())
 	}
 	return nil

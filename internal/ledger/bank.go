@@ -50,6 +50,7 @@ type holding struct {
 	// A key that is moving is leaving too, but only its class.
 	leaving, moving bool
 	absence         *pb.Absence
+	ban             *pb.Ban
 	// knowsNextRules is as in its claim.
 	knowsNextRules bool
 	// score is 0 if it has no claim.
@@ -122,7 +123,7 @@ func (a *account) message(h holding) *pb.Account {
 		Key: a.key[:], Name: h.name, Balance: h.balance, Bond: a.bond, Absence: h.absence,
 		Weight: a.weight, WeightedEpoch: a.weightedEpoch, Staked: h.staked, Earnings: h.earnings, Class: a.classWith(&h),
 		Owner: t.owner, Signer: t.signer, Allowance: t.allowance, Nonce: t.nonce, LastOrder: t.lastOrder(), Recovery: t.recovery,
-		Payee: h.payee, Tokens: t.tokens, MisledEpoch: a.misledEpoch,
+		Payee: h.payee, Tokens: t.tokens, MisledEpoch: a.misledEpoch, Ban: h.ban,
 	}
 }
 
@@ -165,6 +166,7 @@ func newBank(from []*pb.Account) *bank {
 		holdings[i] = holding{name: stored.GetName(), balance: stored.GetBalance(), staked: stored.GetStaked(), earnings: stored.GetEarnings()}
 		holdings[i].absence = stored.GetAbsence()
 		holdings[i].payee = stored.GetPayee()
+		holdings[i].ban = stored.GetBan()
 		a.holding.Store(&holdings[i])
 		b.all[i], b.byKey.first[a.key] = a, a
 		if stored.GetName() != "" {

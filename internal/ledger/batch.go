@@ -99,7 +99,7 @@ func (v *View) checkBatch(batch *pb.Batch) *Skip {
 	if err := v.signers.checkSignature(batch.GetKeeper(), hash, batch.GetSignature()); err != nil { // guard: signed-batch
 		return &Skip{Err: err}
 	}
-	if err := cmp.Or(checkNames(batch), checkOpeningCount(batch), v.verifier.verifyLogged(batch.GetCommands())); err != nil {
+	if err := cmp.Or(checkNames(batch), checkRightsUnder(batch.GetVersion(), batch.GetCommands()...), checkOpeningCount(batch), v.verifier.verifyLogged(batch.GetCommands())); err != nil {
 		return &Skip{Err: err, Faulty: batch.GetKeeper()}
 	}
 	return v.checkWitnesses(batch) // guard: witnessed-opening

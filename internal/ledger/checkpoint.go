@@ -20,7 +20,7 @@ import (
 func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64, classes ...*pb.Class) (*pb.Checkpoint, error) {
 	c := &pb.Checkpoint{Version: protocol.Version, Epoch: 1, Params: params, Roster: roster, HoldEpoch: holdEpoch, Totals: new(pb.Totals)}
 	c.Classes = withTimetable(classes, params)
-	for _, from := range accounts {
+	for _, from := range WithBansInForce(accounts) {
 		room := maxSupply - c.Totals.Credited
 		if from.GetBalance() > room || from.GetUnpaid() > room-from.GetBalance() || from.GetBond() > room-from.GetBalance()-from.GetUnpaid() {
 			return nil, malformed("the balances add up to more than %d", uint64(maxSupply))

@@ -106,6 +106,7 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	for _, key := range slices.Concat(o.GetFreeze(), o.GetThaw()) {
 		subjects = append(subjects, fmt.Sprintf("frozen %x", key))
 	}
+	subjects = append(subjects, banSubjects(o)...)
 	if o.ResetPeak != nil {
 		subjects = append(subjects, peakSubject(o.GetResetPeak()))
 	}

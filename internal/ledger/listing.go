@@ -144,7 +144,7 @@ func within[T any](list []T, r Range, compare func(T, []byte) int) []T {
 // AllAccounts yields the accounts of a range in order of key. One that has nothing but its key was opened by a later order, or is about to be forgotten.
 func (v *View) AllAccounts(r Range) iter.Seq[*pb.Account] {
 	return func(yield func(*pb.Account) bool) {
-		for a := range v.accountsThat(r, func(_, _ uint64, _ *pb.Payee) bool { return true }) {
+		for a := range v.accountsThat(r, func(sifted) bool { return true }) {
 			blank := protocol.Total(a) == 0 && proto.Equal(a, &pb.Account{Key: a.GetKey()})
 			if !blank && !yield(a) {
 				return
@@ -155,23 +155,30 @@ func (v *View) AllAccounts(r Range) iter.Seq[*pb.Account] {
 
 // Earners yields the accounts of a range that have earnings, in order of key.
 func (v *View) Earners(r Range) iter.Seq[*pb.Account] {
-	return v.accountsThat(r, func(_, earnings uint64, _ *pb.Payee) bool { return earnings > 0 })
+	return v.accountsThat(r, func(a sifted) bool { return a.earnings > 0 })
 }
 
 // Payees yields the accounts of a range that have a payout address or wait for one, in order of key.
 func (v *View) Payees(r Range) iter.Seq[*pb.Account] {
-	return v.accountsThat(r, func(_, _ uint64, payee *pb.Payee) bool { return hasAddress(payee) })
+	return v.accountsThat(r, func(a sifted) bool { return hasAddress(a.payee) })
 }
 
 func hasAddress(p *pb.Payee) bool { return p.GetAddress() != "" || p.GetNextAddress() != "" }
 
 // Validators yields the accounts of a range that hold weight, excused weight too, in order of key.
 func (v *View) Validators(r Range) iter.Seq[*pb.Account] {
-	return v.accountsThat(r, func(weight, _ uint64, _ *pb.Payee) bool { return weight > 0 })
+	return v.accountsThat(r, func(a sifted) bool { return a.keptWeight > 0 })
+}
+
+// sifted is what a list may choose an account by.
+type sifted struct {
+	keptWeight, earnings uint64
+	payee                *pb.Payee
+	ban                  *pb.Ban
 }
 
 // accountsThat yields, as they are listed, the accounts that pass a test.
-func (v *View) accountsThat(r Range, pass func(weight, earnings uint64, payee *pb.Payee) bool) iter.Seq[*pb.Account] {
+func (v *View) accountsThat(r Range, pass func(sifted) bool) iter.Seq[*pb.Account] {
 	return func(yield func(*pb.Account) bool) {
 		old, opened := within(v.before.GetAccounts(), r, storedByKey), within(v.bank.openedByKey(), r, byKey)
 		for len(old)+len(opened) > 0 {
@@ -182,10 +189,10 @@ func (v *View) accountsThat(r Range, pass func(weight, earnings uint64, payee *p
 				a, old = v.bank.of(old[0].GetKey()), old[1:]
 			}
 			// Most are passed over with no message made. These two are read in the same order as in listed.
-			if h := undo.Load(v.pastBank, &a.holding); h == nil || !pass(a.weight+h.absence.GetExcusedWeight(), h.earnings, h.payee) && a.earlier.Load() == nil {
+			if h := undo.Load(v.pastBank, &a.holding); h == nil || !pass(sifted{a.weight + h.absence.GetExcusedWeight(), h.earnings, h.payee, h.ban}) && a.earlier.Load() == nil {
 				continue
 			}
-			if listed := v.listed(a); pass(protocol.KeptWeight(listed), listed.GetEarnings(), listed.GetPayee()) && !yield(listed) {
+			if listed := v.listed(a); pass(sifted{protocol.KeptWeight(listed), listed.GetEarnings(), listed.GetPayee(), listed.GetBan()}) && !yield(listed) {
 				return
 			}
 		}

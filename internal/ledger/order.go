@@ -29,7 +29,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	short, refusal := s.checkTransfers(o, may(grant, pb.Right_RIGHT_NAME))
 	refusal = cmp.Or(s.checkParams(o), refusal, s.needLeasedAccounts(o), s.checkRoster(o.GetRoster()), s.checkUpgrade(o.GetUpgrade()))
 	refusal = cmp.Or(refusal, s.checkGuardedRoster(o), s.checkAppointment(o.GetRecovery()), s.checkFreezing(o), s.checkNextAddressKey(o.GetAddressKey()))
-	refusal = cmp.Or(refusal, s.checkGrants(o), s.checkRoomForBackups(o), s.checkLimit(grant, o, short), s.checkDealing(o))
+	refusal = cmp.Or(refusal, s.checkGrants(o), s.checkRoomForBackups(o), s.checkLimit(grant, o, short), s.checkDealing(o), s.checkBans(o))
 	useQuota, overQuota := s.planQuota(grant, o)
 	tries := []string{idSubject(protocol.NoRole, o.GetId()), idSubject(role, o.GetId())}
 	dead := s.needLive(o, slices.Concat(tries, s.signersSubjects(grant), s.sharedQuotaSubjects(grant, o), sets, subjectsReliedOnBy(o))...)
@@ -85,6 +85,7 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	l.governPayouts(o)
 	l.transfer(o, past.GetShort())
 	l.lease(o.GetLeases())
+	l.orderBans(o)
 	l.orderBackups(o)
 	l.setGrants(o)
 	if o.GetRecovery() != nil {

@@ -24,7 +24,7 @@ const grantedQuotaSubject = quotaPrefix + "granted"
 const allKeys = ""
 
 func listedRows(o *pb.Order) int {
-	return len(o.GetTransfers()) + len(o.GetLeases()) + len(o.GetFreeze())
+	return len(o.GetTransfers()) + len(o.GetLeases()) + len(o.GetFreeze()) + len(o.GetBans()) + len(o.GetUnbans())
 }
 
 // epochUse is how many rows a key has had counted in the open epoch, and when the hour of its first order ends.
@@ -102,7 +102,7 @@ func (s *state) planKeysQuota(grant *pb.Grant, o *pb.Order) (change, error) {
 	}, nil
 }
 
-// sharedQuotaSubjects returns none for an order without transfers or leases, so that nothing keeps out a revocation, hold or freeze.
+// sharedQuotaSubjects returns none for an order without transfers or leases, so that nothing keeps out a revocation, hold, freeze or ban.
 func (s *state) sharedQuotaSubjects(grant *pb.Grant, o *pb.Order) []string {
 	if !s.hasRules6() || grant == nil || len(o.GetTransfers())+len(o.GetLeases()) == 0 {
 		return nil

@@ -43,6 +43,7 @@ func (l *Ledger) settle() (Record, error) {
 		l.settleRecovery(next)
 		l.countWaits(next)
 		l.dropEndedTokens(next)
+		l.dropEndedBan(next)
 		if l.keeps(next) {
 			accounts = append(accounts, next)
 		}
@@ -66,7 +67,7 @@ func (l *Ledger) settle() (Record, error) {
 // keeps reports whether an account goes into the next epoch. Those with nothing left are forgotten, so that throwaway identities do not pile up.
 func (s *state) keeps(next *pb.Account) bool {
 	return next.GetBalance()|next.GetBond()|next.GetWeight() != 0 || protocol.Known(next.GetWeightedEpoch(), s.number()+1) ||
-		protocol.Tied(next) || protocol.IsMarkedHost(next) || next.GetPayee().GetFrozen() || next.GetPayee().GetClosed() ||
+		protocol.Tied(next) || protocol.IsMarkedHost(next) || next.GetPayee().GetFrozen() || next.GetPayee().GetClosed() || next.GetBan() != nil ||
 		next.GetPayee().GetAddress() != "" && s.hasRules6() // a payment that bounces must find its address
 }
 
@@ -85,7 +86,7 @@ func (s *state) assess(a *account) *pb.Payout {
 		conduct = s.judgement.Conduct[a.row]
 	}
 	h := a.read()
-	p := &pb.Payout{Left: h.leaving, SlotsOwed: conduct.SlotsOwed, SlotsDone: conduct.SlotsDone, WrongVotes: conduct.WrongVotes}
+	p := &pb.Payout{Left: h.leaving, Banned: s.bannedNext(a), SlotsOwed: conduct.SlotsOwed, SlotsDone: conduct.SlotsDone, WrongVotes: conduct.WrongVotes}
 	p.Forgiven = p.GetWrongVotes() > 0 && protocol.ForgivesWrongVotes(s.summary, a.misledEpoch)
 	if p.GetWrongVotes() > 0 && !p.GetForgiven() {
 		p.SlotsDone, p.SlotsOwed = 0, max(p.GetSlotsOwed(), 1)

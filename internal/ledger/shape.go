@@ -114,7 +114,7 @@ func checkOrderShape(o *pb.Order) error {
 	if err := cmp.Or(checkLeaveOut(o), checkOrderedClass(o), checkOrderedGrants(o.GetGrants()), checkLeases(o.GetLeases()), checkOperatorsStepShape(o)); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkPayoutsShape(o), checkListedBackups(o.GetListBackups())); err != nil {
+	if err := cmp.Or(checkPayoutsShape(o), checkBansShape(o), checkListedBackups(o.GetListBackups())); err != nil {
 		return err
 	}
 	if err := checkPeakReset(o); err != nil {

@@ -20,7 +20,7 @@ const (
 )
 
 func stays(p *pb.Payout) bool {
-	return p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED && !p.GetLeft()
+	return p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED && !p.GetLeft() && !p.GetBanned() // guard: banned-weight
 }
 
 // weigh gives each member its weight in this epoch's units and its next weight.
@@ -69,7 +69,9 @@ func (s *classSettlement) weigh() {
 	if empty && s.needsTable() {
 		e.TableRule, origin.CarriedEpochs = pb.TableRule_TABLE_RULE_STANDS, e.GetCarriedEpochs()+1
 		for _, p := range s.payouts {
-			p.NextWeight = p.GetWeight()
+			if !p.GetBanned() {
+				p.NextWeight = p.GetWeight()
+			}
 		}
 	}
 	origin.PeakWeight = s.nextPeakWeight()

@@ -79,7 +79,7 @@ func (v *View) Standing(key []byte) *pb.Standing {
 	defer v.bank.transferring.RUnlock()
 	a := v.bank.of(key)
 	h := a.read()
-	s := &pb.Standing{Account: a.message(h), Leaving: h.leaving, Score: h.score}
+	s := &pb.Standing{Account: a.message(h), Leaving: h.leaving, Score: h.score, Ban: v.banOn(a)}
 	if h.leaving {
 		s.FundedIn = h.fundedIn
 	}

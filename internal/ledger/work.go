@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -49,7 +50,7 @@ func (s *state) planClaimAt(posted *pb.Claim, claimedAt int64, posts int32) (cha
 		return nil, err
 	}
 	a := s.bank.of(posted.GetHost())
-	if err := a.checkSigner(posted.GetSigner()); err != nil {
+	if err := cmp.Or(a.checkSigner(posted.GetSigner()), s.needUnbanned(a)); err != nil {
 		return nil, err
 	}
 	h := a.read()

@@ -96,7 +96,7 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	if s.rules >= protocol.Version6 {
 		s.formerGrants = ledger.FormerGrants(slices.Concat(last.GetGrants(), last.GetFormerGrants()), nil)
 	}
-	for _, a := range last.GetAccounts() {
+	for _, a := range ledger.WithBansInForce(last.GetAccounts()) {
 		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
 		a = proto.CloneOf(a)
 		a.Absence = renumbered(a.GetAbsence(), last.GetEpoch())

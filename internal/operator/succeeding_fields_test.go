@@ -21,6 +21,7 @@ var notCopied = map[protoreflect.Name]string{
 		"roster next_roster dealing next_dealing backups backups_closed listed_backups backup_words upgrade_epoch ready_keepers " + // of the old keepers
 		"payments_key grants recovery", // a backup may lack their revocation
 	"Account":     "staked unpaid weighted_epoch misled_epoch",
+	"Ban":         "key from_epoch",
 	"Absence":     "leased_until paused_until next_pause",
 	"Recovery":    "next next_at takeover_at keepers_at",
 	"RecoveryKey": "index appointer appointment",
@@ -44,6 +45,8 @@ func fullBooks() *pb.Checkpoint {
 		Accounts: slices.SortedFunc(slices.Values([]*pb.Account{{
 			Key: key("machine"), Name: "machine", Balance: 1, Bond: 2, Weight: 3, Earnings: 4, Class: "gpu",
 			Owner: key("owner"), Signer: key("signer"), Allowance: 5, Absence: &pb.Absence{ExcusedWeight: 6, Unscaled: true},
+		}, {
+			Key: key("banned"), Ban: &pb.Ban{Reason: "fraud", Until: 1, FromEpoch: 10},
 		}, {
 			Key: key("owner"), Nonce: 1, LastOrder: key("order"),
 			Recovery: &pb.Recovery{Key: &pb.RecoveryKey{Key: key("recovery"), DelayMs: 3_600_000}},

@@ -24,10 +24,12 @@ const (
 	// Missing made no claim, though it has worked before. New has never worked.
 	Missing State = "missing"
 	New     State = "new"
+	// Banned has a ban, or its owner has.
+	Banned State = "banned"
 )
 
 // States lists them.
-var States = []State{Working, Failed, Stopped, Missing, New}
+var States = []State{Working, Failed, Stopped, Missing, New, Banned}
 
 // Machine is an account, and how it fared in the last settled epoch.
 type Machine struct {
@@ -38,7 +40,7 @@ type Machine struct {
 }
 
 // WithHealth returns the last settled epoch, or 0, and how each machine fared in it.
-func WithHealth(ctx context.Context, c *client.Client, machines []*pb.Account) (epoch uint64, _ []Machine, _ error) {
+func WithHealth(ctx context.Context, c *client.Client, owner *pb.Account, machines []*pb.Account) (epoch uint64, _ []Machine, _ error) {
 	open, err := c.GetEpoch(ctx, new(pb.GetEpochRequest))
 	if err != nil {
 		return 0, nil, err
@@ -49,7 +51,7 @@ func WithHealth(ctx context.Context, c *client.Client, machines []*pb.Account) (
 	for i, machine := range machines {
 		group.Go(func() error {
 			record, err := recordOf(ctx, c, machine, epoch)
-			all[i] = Machine{machine, stateOf(machine, record), record.GetClaim().GetScore(), record.GetPayout().GetReward()}
+			all[i] = Machine{machine, stateOf(owner, machine, record), record.GetClaim().GetScore(), record.GetPayout().GetReward()}
 			return err
 		})
 	}
@@ -68,8 +70,10 @@ func recordOf(ctx context.Context, c *client.Client, machine *pb.Account, epoch 
 	return answer.GetHost(), err
 }
 
-func stateOf(machine *pb.Account, last *pb.HostRecord) State {
+func stateOf(owner, machine *pb.Account, last *pb.HostRecord) State {
 	switch claim := last.GetClaim(); {
+	case protocol.BanOf(machine, owner) != nil:
+		return Banned
 	case claim != nil && !protocol.ClaimAccepted(claim) || last.GetPayout().GetBurnt() > 0:
 		return Failed
 	case machine.GetAllowance() == 0:

@@ -44,7 +44,7 @@ func (p *post) needsBackup() bool {
 func passesOn(o *pb.Order) bool {
 	settings := o.GetParams() != nil || len(o.GetModule()) > 0 || o.GetRetireClass() || strings.HasPrefix(o.GetKeeps(), protocol.ClassSubject(""))
 	rights := len(o.GetGrants()) > 0 || o != nil && o.PaymentsKey != nil
-	return protocol.BearsOnFunds(o) || len(o.GetLeases()) > 0 || settings || rights
+	return protocol.BearsOnFunds(o) || len(o.GetLeases())+len(o.GetBans())+len(o.GetUnbans()) > 0 || settings || rights
 }
 
 // withholdUnlessBackedUp replaces the results that need the backups, if those do not get their entries soon.

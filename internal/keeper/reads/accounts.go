@@ -63,6 +63,8 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "ask for all accounts or for some, not both")
 	case r.GetWithAddress() && (r.GetAll() || r.GetOwner() != "" || r.GetWithEarnings()):
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "with_address goes with no other choice of accounts")
+	case r.GetWithBan() && (r.GetAll() || r.GetOwner() != "" || r.GetWithEarnings() || r.GetWithAddress()):
+		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "with_ban goes with no other choice of accounts")
 	case r.GetOwner() != "":
 		if owner, err = s.parseHost(r.GetOwner()); err != nil {
 			return nil, err
@@ -82,6 +84,8 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 		answer.Owner, accounts = view.Owner(owner), view.Machines(owner, at.from)
 	case r.GetWithEarnings():
 		accounts = view.Earners(keys)
+	case r.GetWithBan():
+		accounts = view.Banned(keys)
 	case r.GetAll():
 		accounts = view.AllAccounts(keys)
 	case r.GetWithAddress():

@@ -83,6 +83,12 @@ func (w *words) order(o *pb.Order, replaced *pb.Params) {
 	case o.HoldEpoch != nil:
 		w.say("Any hold is lifted.")
 	}
+	for _, ban := range o.GetBans() {
+		w.say("Key %x is BANNED, with any machines that it owns, %s.", ban.GetKey(), protocol.BanTerms(ban))
+	}
+	for _, key := range o.GetUnbans() {
+		w.say("Any ban on key %x is lifted.", key)
+	}
 	w.step(o.GetRecovery())
 	w.roster(o.GetRoster())
 	if d := o.GetDealing(); d != nil {
@@ -99,6 +105,7 @@ func (w *words) order(o *pb.Order, replaced *pb.Params) {
 	rest.Id, rest.Epoch, rest.SeenIndex, rest.Signer, rest.Signature = "", 0, 0, nil, nil
 	rest.Grants, rest.PaymentsKey, rest.HoldEpoch, rest.Recovery, rest.Roster = nil, nil, nil, nil, nil
 	rest.Params, rest.ReplacesParams, rest.SetsParams, rest.Dealing = nil, nil, 0, nil
+	rest.Bans, rest.Unbans = nil, nil
 	w.fields(rest)
 }
 

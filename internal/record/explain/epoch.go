@@ -131,6 +131,8 @@ func causeOfLoss(host *pb.HostRecord) string {
 		return "committed an offence"
 	case c == nil && p.GetLeft():
 		return ""
+	case c == nil && p.GetBanned():
+		return "made no claim before or under a ban"
 	case c == nil && p.GetExcused():
 		return "made no claim under a lease or a pause"
 	case c == nil:

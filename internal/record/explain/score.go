@@ -29,6 +29,8 @@ type means struct {
 	held, bond uint64
 	// absence is its lease or pause, if it has no claim in the open epoch. Only a settlement puts that on its record.
 	absence *pb.Absence
+	// ban is the one that stands on it now.
+	ban *pb.Ban
 }
 
 // Score tells why a host made no claim in a sealed epoch, or claimed no more than it did.
@@ -41,12 +43,8 @@ func Score(ctx context.Context, api ScoreAPI, epoch *pb.Epoch, host *pb.HostReco
 	if err := m.readEpochBefore(ctx, api); err != nil {
 		return nil, err
 	}
-	if host.GetClaim() == nil && epoch.GetPhase() != pb.Phase_PHASE_SETTLED {
-		found, err := api.GetAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(host.GetKey())})
-		if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
-			return nil, err
-		}
-		m.absence = found.GetAccount().GetAbsence()
+	if err := m.readAccount(ctx, api); err != nil {
+		return nil, err
 	}
 	var t text
 	if host.GetClaim() == nil {
@@ -54,7 +52,28 @@ func Score(ctx context.Context, api ScoreAPI, epoch *pb.Epoch, host *pb.HostReco
 	} else {
 		t.lowScore(m)
 	}
+	if m.ban != nil && host.GetPayout().GetBanned() && !protocol.BannedIn(m.ban, epoch.GetNumber()) {
+		t.say("As things stand, %s.", protocol.DescribeBan(host.GetKey(), m.ban))
+	}
 	return t, nil
+}
+
+// readAccount looks the account up only if it may tell more than the epoch's record.
+func (m *means) readAccount(ctx context.Context, api ScoreAPI) error {
+	isOpen, mayBeBanned := m.epoch.GetPhase() != pb.Phase_PHASE_SETTLED, protocol.RulesOf(m.epoch) >= protocol.Version7
+	lacksReason := m.host.GetClaim() == nil && (isOpen || mayBeBanned)
+	if !lacksReason && !m.host.GetPayout().GetBanned() {
+		return nil
+	}
+	found, err := api.GetAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(m.host.GetKey())})
+	if err != nil && pb.ReasonOf(err) != pb.Reason_REASON_NOT_FOUND {
+		return err
+	}
+	if isOpen {
+		m.absence = found.GetAccount().GetAbsence()
+	}
+	m.ban, err = BanOn(ctx, api, found.GetAccount())
+	return err
 }
 
 // heldAtSeal returns the total of a key's last line before an epoch's snapshot was frozen.
@@ -112,6 +131,10 @@ func (t *text) noClaim(m means) {
 	p := m.epoch.GetParams()
 	least, last := m.stake(p.GetMinScore()), m.before.GetClaim().GetScore()
 	switch {
+	case protocol.BannedIn(m.ban, m.epoch.GetNumber()):
+		t.say("No claim of its could count, as %s.", protocol.DescribeBan(m.host.GetKey(), m.ban))
+	case m.before.GetPayout().GetBanned():
+		t.say("It was banned when the epoch opened. That ban has ended since; `assay follow --from %d` shows it.", m.epoch.GetNumber()-1)
 	case m.host.GetPayout().GetLeft() || m.before.GetPayout().GetLeft():
 		t.say("It said goodbye, and a host that has left makes no claim until `assay host join`.")
 	case m.host.GetPayout().GetExcused():
@@ -145,7 +168,7 @@ func (t *text) noClaim(m means) {
 
 func (t *text) unknownCause(m means) {
 	if m.host.GetPayout() == nil && m.epoch.GetPhase() == pb.Phase_PHASE_SETTLED {
-		t.say("This epoch does not show whether the host was leased, paused, stopped, cut off or too slow. Its log says which.")
+		t.say("This epoch does not show whether the host was leased, paused, stopped, cut off, too slow or under a ban that has ended. Its log says which.")
 	} else {
 		t.say("The record cannot show whether the host was stopped, cut off or too slow. Its log says which.")
 	}

@@ -43,9 +43,12 @@ func Settlement(epoch *pb.Epoch, host *pb.HostRecord) []string {
 	if p.GetExcused() {
 		t.say("A lease or a pause covered the epoch, so it stays known, and weight that it lost costs it no pay later.")
 	}
-	if p.GetLeft() {
+	switch {
+	case p.GetLeft():
 		t.say("It said goodbye, so it keeps no bond locked.")
-	} else {
+	case p.GetBanned():
+		t.say("It is banned, so its weight ends and it keeps no bond locked.")
+	default:
 		nextWeight(epoch, host)
 	}
 	return t
