@@ -55,6 +55,13 @@ func (c *Checker) With(runner *trust.Runner) *Checker {
 	return &with
 }
 
+// Unbonded returns a checker for which no sample needs two engines, unless it is doubted or differs from what was opened.
+func (c *Checker) Unbonded() *Checker {
+	unbonded := *c
+	unbonded.bonded = Samples{}
+	return &unbonded
+}
+
 // Width returns how many samples cost no more together than one does alone.
 func (c *Checker) Width() int { return puzzle.Width(c.puzzle) }
 

@@ -31,7 +31,7 @@ func (k *Keeper) runChecks(ctx context.Context) error {
 		if job != nil {
 			workers.Go(func() error {
 				k.runJob(ctx, job)
-				crew.Release(job)
+				job.Release()
 				freed.Send()
 				return nil
 			})

@@ -1,27 +1,32 @@
 package keeper
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/keeper/engines"
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/storage/misses"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle/runner"
-	"kestrelgrid.example/assay/puzzle/trust"
 )
 
 // tryEngines gets the fastest engine ready as soon as each epoch opens, so that no sample waits for its trial.
 func (k *Keeper) tryEngines(ctx context.Context) error {
-	missed := &misses.File{Dir: k.config.Data}
+	own := engines.Engines{
+		Runner: &k.runner, RunnerConfig: k.config.Runner, RunnerClass: k.config.RunnerClass, Missed: &k.missed, InTurn: k.trials.inTurn, Logger: k.log,
+	}
 	k.inEachEpoch(ctx, func(view *ledger.View) {
-		k.inEachClass(ctx, view.Summary(), func(ctx context.Context, class string) { k.runEngines(ctx, view, class, missed) })
+		k.inEachClass(ctx, view.Summary(), func(ctx context.Context, class string) {
+			params := protocol.ClassParams(view.Summary(), class)
+			compiled, _ := k.compile(ctx, view, params.GetPuzzle()) // watchModule reports a failure
+			if compiled != nil {
+				own.Run(ctx, class, compiled, params.GetCost(), k.workersUnder(params))
+			}
+		})
 	})
 	return nil
 }
@@ -59,39 +64,4 @@ func (k *Keeper) awaitOtherEpoch(ctx context.Context, than *pb.Epoch) {
 		}
 		wake.Sleep(ctx, time.Hour, revised)
 	}
-}
-
-// runEngines holds the trials for a class's module, and then keeps any runner going until ctx ends.
-func (k *Keeper) runEngines(ctx context.Context, view *ledger.View, class string, missed trust.Store) {
-	params := protocol.ClassParams(view.Summary(), class)
-	compiled, _ := k.compile(ctx, view, params.GetPuzzle()) // watchModule reports a failure
-	if compiled == nil {
-		return
-	}
-	module, isModule := compiled.Puzzle(params.GetCost()).(trust.Module)
-	if !isModule {
-		return
-	}
-	var remembering sync.WaitGroup
-	defer remembering.Wait()
-	remembering.Go(func() {
-		if err := trust.Remember(ctx, module, &k.runner, missed); err != nil {
-			k.log.Warn("cannot keep the units that an engine got wrong", "reason", err)
-		}
-	})
-	if err := trust.TryInTurns(ctx, module, k.trials.inTurn); err != nil && ctx.Err() == nil {
-		k.log.Warn("the fastest engine is not trusted alone, so samples take several times as long without a --runner", "reason", err)
-	}
-	config := k.config.Runner
-	if len(config.Command) == 0 || class != k.config.RunnerClass {
-		return
-	}
-	config.Copies = cmp.Or(config.Copies, k.workersUnder(params))
-	runner.Supervise(ctx, k.log, func() error {
-		return runner.WithSamples(ctx, config, module, params.GetCost(), &k.runner, func(ctx context.Context) error {
-			k.log.Info("samples run in the runner", "epoch", view.Number(), "copies", config.Copies)
-			<-ctx.Done()
-			return context.Cause(ctx)
-		})
-	})
 }

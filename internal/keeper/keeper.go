@@ -25,6 +25,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/keeper/backups"
 	"kestrelgrid.example/assay/internal/keeper/core"
+	"kestrelgrid.example/assay/internal/keeper/engines"
 	"kestrelgrid.example/assay/internal/keeper/evidence"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
@@ -46,6 +47,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/misses"
 	"kestrelgrid.example/assay/internal/storage/proofs"
 	"kestrelgrid.example/assay/internal/storage/shelf"
 	"kestrelgrid.example/assay/internal/storage/wal"
@@ -123,6 +125,7 @@ type Keeper struct {
 	metrics  *metrics.Metrics
 	runner   trust.Runner
 	trials   trials
+	missed   engines.Missed
 
 	wal     *wal.Log
 	archive *archive.Archive
@@ -183,6 +186,7 @@ func Open(config Config) (*Keeper, error) {
 		skipWarnings: rate.Sometimes{Interval: time.Second},
 	}
 	k.trials = newTrials(checkWorkers(), k.memory())
+	k.missed.Store = &misses.File{Dir: config.Data}
 	if err := identity.NameNetwork(k.signer.Network); err != nil {
 		return nil, err
 	}

@@ -57,13 +57,13 @@ func (e *epoch) mustWorkAhead(view *ledger.View) bool {
 func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
 
 // takeAhead takes this keeper's share of the next unopened claims, if the epoch needs that.
-func (p *classPlanner) takeAhead(view *ledger.View, now Moment) *Job {
+func (p *classPlanner) takeAhead(view *ledger.View, now Moment, crew *Crew) *Job {
 	e := p.epoch
 	if now.Behind || len(e.queue) > 0 || !e.mustWorkAhead(view) {
 		return nil
 	}
 	var tasks []task
-	for room := e.jobSamples(); room > 0 && e.part.Has(e.nextAhead); {
+	for room := e.jobSamples(crew, e.unprepared*puzzle.Samples/len(view.Roster().GetKeepers())); room > 0 && e.part.Has(e.nextAhead); {
 		c, cover := &e.claims[e.nextAhead], view.Cover(e.nextAhead, p.config.Keeper)
 		if cover.Final || cover.OpenedAt != 0 {
 			e.nextAhead++

@@ -32,7 +32,7 @@ type classPlanner struct {
 	epoch *epoch
 }
 
-// checker is all that runs samples for a planner. *vote.Checker implements it on the keeper's own cores.
+// checker runs samples on the keeper's own cores. *vote.Checker implements it.
 type checker interface {
 	Run(context.Context, []vote.Check) error
 	Width() int
@@ -41,8 +41,10 @@ type checker interface {
 
 // epoch is what a planner remembers of its class in one sealed epoch.
 type epoch struct {
-	part    protocol.Part
-	checker checker
+	part protocol.Part
+	// unbonded is checker with no sample in two engines for its bond. sealed is what another machine needs to run samples.
+	checker, unbonded checker
+	sealed            *pb.Epoch
 	// spot holds the samples that no vote covers.
 	bonded, spot vote.Samples
 	secrets      Secrets
@@ -52,12 +54,15 @@ type epoch struct {
 	idleSlots uint32
 	// window is the length of the validation window.
 	window time.Duration
-	// workers is how many jobs run at once.
-	workers int
+	// workers is how many jobs run at once, and ownWorkers how many of them on the keeper's own cores.
+	// places also counts those that wait at a checker.
+	workers, ownWorkers, places int
+	// coresASecond is what the class needs for each second that a sample takes.
+	coresASecond float64
 	// unitMemory is what each holds.
 	unitMemory int64
-	// crewShare is the part of wholeCrew that no other class can keep from this one. crewHeld is what its jobs have, under the Crew's lock.
-	crewShare, crewHeld int64
+	// crewShare is the part of wholeCrew that no other class can keep from this one.
+	crewShare int64
 	// seedSeen is when the planner saw the seed, or would have if it had been there, and lastAsked when it was last asked for a job.
 	seedSeen, lastAsked time.Duration
 	// listened is a clock that stands still while the keeper is behind, and until busyUntil. Silences are measured by it.
@@ -72,6 +77,8 @@ type epoch struct {
 	pending []uint32
 	// queue holds what that survey found to do, most urgent first.
 	queue []task
+	// errands has the jobs that checkers have been given, oldest first.
+	errands []*errand
 
 	nextSurvey time.Duration
 	// idleAt is the entry at which a survey found no opened claim to follow, or 0.
@@ -116,11 +123,12 @@ type claim struct {
 	ahead *ahead
 }
 
-// next is Planner.Next for one class.
-func (p *classPlanner) next(view *ledger.View, now Moment) (job *Job, wait time.Duration) {
+// next is Planner.Next for one class, and for a crew that has room.
+func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew) (job *Job, wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	e := p.epoch
+	e.countWorkers(now.Checkers)
 	p.listen(view, now)
 	if job := p.takeFinding(view); job != nil {
 		return job, 0
@@ -138,10 +146,13 @@ func (p *classPlanner) next(view *ledger.View, now Moment) (job *Job, wait time.
 	}
 	job = p.takeFinding(view)
 	if job == nil {
-		job = p.takeJob(view, now.Now)
+		job = p.takeJob(view, now.Now, crew)
 	}
 	if job == nil {
-		job = p.takeAhead(view, now)
+		job = p.takeRepeat(now.Now, crew)
+	}
+	if job == nil {
+		job = p.takeAhead(view, now, crew)
 	}
 	return job, e.nextSurvey - now.Now
 }
@@ -159,16 +170,19 @@ func newClassPlanner(config Config, view *ledger.View, part protocol.Part, claim
 	if err != nil {
 		work = unloadable{why: err}
 	}
+	own := vote.CheckerOf(work, config.Network, summary).With(config.Runner)
 	e := &epoch{
-		part: part, checker: vote.CheckerOf(work, config.Network, summary).With(config.Runner), bonded: vote.Bonded(summary),
-		window: millis(params.GetValidationMs()), workers: 1, crewShare: shareOfCrew(view.Summary(), part),
+		part: part, checker: own, unbonded: own.Unbonded(), bonded: vote.Bonded(summary),
+		window: millis(params.GetValidationMs()), ownWorkers: 1, sealed: forCheckers(summary), crewShare: shareOfCrew(view.Summary(), part),
 		seedSeen: seedTime(view, now), lastAsked: now, claims: claims, nextAhead: part.FirstClaim, idleSlots: summary.GetIdleSlots(),
 	}
 	e.spot, e.secrets = vote.SpotOf(summary), SecretsOf(view, part)
 	e.unitMemory = load.UnitMemory(params)
 	if config.Workers != nil {
-		e.workers = config.Workers(params)
+		e.ownWorkers = config.Workers(params)
 	}
+	e.countWorkers(nil)
+	e.coresASecond = CoresNeeded(params, len(view.Roster().GetKeepers()), float64(part.Claims), time.Second)
 	for i := range part.Claims {
 		e.pending = append(e.pending, part.FirstClaim+i)
 	}

@@ -52,7 +52,7 @@ func TestAClassWhoseJobsHoldEveryWorkerDelaysNoOther(t *testing.T) {
 			most = max(most, len(jobs))
 			for _, job := range jobs {
 				_, _ = job.Run(t.Context(), func() time.Duration { now.Now += jobTime; return now.Now })
-				now.Crew.Release(job)
+				job.Release()
 			}
 		}
 		if accepted := n.Open().Summary().GetCounts().GetAccepted(); accepted != inMain || most != mainWorkers {
@@ -94,7 +94,7 @@ func TestTheJobsOfManyClassesFitTheCrewsMemory(t *testing.T) {
 		most = max(most, len(jobs))
 		for _, job := range jobs {
 			_, _ = job.Run(t.Context(), func() time.Duration { return now.Now })
-			now.Crew.Release(job)
+			job.Release()
 		}
 	}
 	n.RunWhile(func() bool { return n.Open().Number() == sealed })

@@ -1,6 +1,7 @@
 package checks
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -12,7 +13,9 @@ import (
 
 const (
 	// A job takes about jobTime, or as long as it takes to fill the processor's lanes once.
+	// A checker's takes up to checkerJobTime while there is work for all, so that the next arrives before it ends.
 	jobTime        = 4 * time.Millisecond
+	checkerJobTime = 100 * time.Millisecond
 	mostJobSamples = 4096
 	// One part in this many of the estimate of a sample's time comes from the last job.
 	smoothing = 4
@@ -25,6 +28,12 @@ type Job struct {
 	view    *ledger.View
 	tasks   []task
 	purpose purpose
+	// crew runs it, and ownCrew is the keeper's. They are the same unless it is a checker's job.
+	crew, ownCrew *Crew
+	// errand is nil unless it is a checker's job, or a repeat of one.
+	errand *errand
+	// abandon ends the context of Run.
+	abandon context.CancelFunc
 }
 
 // purpose is what a job's outputs are for.
@@ -37,27 +46,31 @@ const (
 	toTestEngines
 )
 
-// jobSamples returns how many samples make a job.
-func (e *epoch) jobSamples() int {
+// jobSamples returns how many samples make a job for a crew, while about so many wait.
+func (e *epoch) jobSamples(crew *Crew, waiting int) int {
 	width := e.checker.Width()
 	if e.sampleTime == 0 {
 		return width
 	}
-	return max(min(int(jobTime/e.sampleTime), mostJobSamples)/width, 1) * width
+	samples := int(jobTime / e.sampleTime)
+	if crew.isRemote() {
+		samples = max(samples, min(int(checkerJobTime/e.sampleTime), waiting/e.places))
+	}
+	return max(min(samples, mostJobSamples)/width, 1) * width
 }
 
 // takeJob takes a whole number of lanes' worth of samples from the head of the queue, if there are that many.
-func (p *classPlanner) takeJob(view *ledger.View, now time.Duration) *Job {
+func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew) *Job {
 	e := p.epoch
 	if e.worthWaiting(e.checker.Width(), now) {
 		return nil
 	}
-	room := e.jobSamples()
+	room := e.jobSamples(crew, len(e.queue)*e.queue[len(e.queue)/2].samples.Len())
 	var tasks []task
 	for room > 0 && len(e.queue) > 0 {
 		head := &e.queue[0]
 		// While its own rulings are slow to land, so are those of the keeper whose samples these are.
-		if head.kind == takenOver && e.underWay >= e.workers {
+		if head.kind == takenOver && e.underWay >= e.places {
 			break
 		}
 		c, cover := &e.claims[head.claim], view.Cover(head.claim, p.config.Keeper)
@@ -84,7 +97,12 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration) *Job {
 		return nil
 	}
 	e.underWay += len(tasks)
-	return &Job{planner: p, epoch: e, view: view, tasks: tasks, purpose: toRule}
+	job := &Job{planner: p, epoch: e, view: view, tasks: tasks, purpose: toRule}
+	if crew.isRemote() {
+		job.errand = &errand{first: job, crews: []*Crew{crew}, givenAt: now}
+		e.errands = append(slices.DeleteFunc(e.errands, (*errand).isOver), job.errand)
+	}
+	return job
 }
 
 // worthWaiting reports whether the queue is too short to fill the lanes, and has been for less time than they take to run.
@@ -115,13 +133,18 @@ func lowest(samples vote.Samples, count int) (some vote.Samples) {
 
 // Needed reports whether any of the job's claims still waits for it.
 func (j *Job) Needed() bool {
+	if j.errand.isOver() {
+		return false
+	}
 	return j.purpose == toTestEngines || slices.ContainsFunc(j.tasks, func(t task) bool { return !j.view.Cover(t.claim, j.planner.config.Keeper).Final })
 }
 
 // Run computes the samples, under no lock, and submits a ruling for each claim. It returns how many.
-// If ctx ends first it returns that error, and the samples are due again. Any other error is why some
+// If ctx ends or its checker goes first, it returns a context's error, and the samples are due again. Any other error is why some
 // claim's samples have no result here: after a second try, those are left to others. Clock gives monotonic time.
 func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int, _ error) {
+	ctx, j.abandon = context.WithCancel(ctx)
+	defer j.abandon()
 	if j.purpose == toWorkAhead {
 		return 0, j.runAhead(ctx, clock)
 	}
@@ -140,7 +163,11 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 	for i, t := range j.tasks {
 		if checks[i].Err == nil && ctx.Err() == nil {
 			checks[i].Samples = t.samples.Union(j.recheck(ctx, t, checks[i]))
+			err = cmp.Or(err, j.confirmAccusation(ctx, &checks[i]))
 		}
+	}
+	if !j.errand.end() {
+		return 0, nil
 	}
 	if ended := ctx.Err(); ended != nil {
 		for _, t := range j.tasks {
@@ -171,9 +198,12 @@ func (j *Job) compute(ctx context.Context, clock func() time.Duration, checks []
 		return nil
 	}
 	start := clock()
-	err := j.epoch.checker.Run(ctx, checks)
-	if err == nil {
-		j.noteTime(clock()-start, samples) // guard: time-samples
+	took, err := j.run(ctx, checks)
+	if !j.crew.isRemote() {
+		took = clock() - start
+	}
+	if err == nil && (took > 0 || !j.crew.isRemote()) {
+		j.noteTime(took, samples) // guard: time-samples
 	}
 	return err
 }

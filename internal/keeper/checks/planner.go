@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -37,8 +38,10 @@ type Moment struct {
 	Live []uint64
 	// Behind is set while it is not applying entries as they come. A lack of votes then means nothing.
 	Behind bool
-	// Crew runs the jobs. With none, a worker is taken to be free.
+	// Crew is the keeper's own workers. With none, one is taken to be free.
 	Crew *Crew
+	// Checkers has a crew for each of its checkers.
+	Checkers []*Crew
 }
 
 // Planner hands out one keeper's jobs. It is safe for concurrent use.
@@ -51,6 +54,8 @@ type Planner struct {
 	classes []*classPlanner
 	// turn is the class that is asked first.
 	turn int
+	// coresNeeded has the bits of a float64.
+	coresNeeded atomic.Uint64
 }
 
 // New returns a planner.
@@ -63,7 +68,7 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 	defer p.mu.Unlock()
 	inRoster := protocol.FindKeeper(view.Roster().GetKeepers(), p.config.Keeper) != nil
 	if !inRoster || view.Upgrading() || view.Phase() < pb.Phase_PHASE_VALIDATION {
-		p.sealID, p.classes = nil, nil
+		p.end()
 		return nil, 0
 	}
 	if !bytes.Equal(p.sealID, view.Summary().GetSeal().GetId()) {
@@ -73,13 +78,15 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 	for range p.classes {
 		class := p.classes[p.turn%len(p.classes)]
 		p.turn++
-		if !now.Crew.hasRoomFor(class.epoch) {
+		crew, hasRoom := now.freestCrew(class.epoch)
+		if !hasRoom {
 			continue
 		}
-		job, own := class.next(view, now)
+		job, own := class.next(view, now, crew)
 		switch {
 		case job != nil:
-			now.Crew.take(job)
+			job.crew, job.ownCrew = crew, now.Crew
+			crew.take(job.epoch)
 			return job, own
 		case own > 0:
 			wait = min(cmp.Or(wait, own), own)
@@ -93,10 +100,17 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 	return nil, wait
 }
 
+// end forgets a sealed epoch, but for the cores that it needed.
+func (p *Planner) end() {
+	p.noteCoresNeeded()
+	p.sealID, p.classes = nil, nil
+}
+
 func (p *Planner) begin(view *ledger.View, now time.Duration) {
 	seal := view.Summary().GetSeal()
 	claims := make([]claim, protocol.SealedClaims(seal))
-	p.sealID, p.classes = seal.GetId(), nil
+	p.end()
+	p.sealID = seal.GetId()
 	for part := range protocol.Parts(seal) {
 		if part.Claims > 0 {
 			p.classes = append(p.classes, newClassPlanner(p.config, view, part, claims, now))

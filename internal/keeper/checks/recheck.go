@@ -77,7 +77,7 @@ func (j *Job) secretsFor(t task, score uint64) (secrets vote.Samples) {
 		if !j.stripe(t.claim).Has(spot) {
 			part = (score + 1) / 2 // two keepers stand in for its own
 		}
-		secrets = secrets.Union(e.secrets.Draw(part, e.checker.HasSeenBug(), random))
+		secrets = secrets.Union(e.secrets.Draw(part, j.hasSeenBug(), random))
 	}
 	return secrets.Without(t.samples).Without(t.disputed)
 }
@@ -97,7 +97,7 @@ func (j *Job) recheck(ctx context.Context, t task, done vote.Check) (added vote.
 	run := func(sample int) {
 		one := []vote.Check{done}
 		one[0].Samples, one[0].Doubted = vote.Only(sample), vote.Only(sample)
-		if j.epoch.checker.Run(ctx, one) == nil { // a sample with no result here is left to the votes
+		if _, err := j.run(ctx, one); err == nil { // a sample with no result here is left to the votes
 			added = added.Union(one[0].Samples)
 			wrong = wrong.Union(vote.Differ(done.Into, done.Opened, one[0].Samples))
 		}
@@ -140,6 +140,11 @@ func (j *Job) testEngines(ctx context.Context) error {
 	t := j.tasks[0]
 	brief := j.view.Brief(t.claim, protocol.FirstRound)
 	check := vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples, Doubted: t.samples, Into: new(vote.Outputs)}
-	_ = j.epoch.checker.Run(ctx, []vote.Check{check}) // a sample with no result outvotes nothing
+	_, _ = j.run(ctx, []vote.Check{check}) // a sample with no result outvotes nothing
+	if ctx.Err() != nil {
+		j.planner.mu.Lock()
+		defer j.planner.mu.Unlock()
+		j.epoch.findings = append(j.epoch.findings, t)
+	}
 	return ctx.Err()
 }

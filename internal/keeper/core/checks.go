@@ -24,10 +24,13 @@ func (c *Core) newPlanner() *checks.Planner {
 
 // NextJob returns the samples that this keeper should run next. If there are none, it says how long to wait before
 // asking again, where 0 means until the next Apply. Both it and the job may leave commands for the next Step. The crew may be nil.
-func (c *Core) NextJob(now Moment, crew *checks.Crew) (job *checks.Job, wait time.Duration) {
+func (c *Core) NextJob(now Moment, crew *checks.Crew, checkers ...*checks.Crew) (job *checks.Job, wait time.Duration) {
 	if now.Recovering {
 		return nil, MaxPause
 	}
 	behind := !now.Ready() || now.Lagging || now.Commit > now.Applied+behindEntries
-	return c.planner.Next(c.View(), checks.Moment{Now: now.Now, Live: now.Working, Behind: behind, Crew: crew})
+	return c.planner.Next(c.View(), checks.Moment{Now: now.Now, Live: now.Working, Behind: behind, Crew: crew, Checkers: checkers})
 }
+
+// CoresNeeded is [checks.Planner.CoresNeeded].
+func (c *Core) CoresNeeded() float64 { return c.planner.CoresNeeded() }

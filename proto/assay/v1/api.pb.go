@@ -1487,6 +1487,8 @@ type GetStatusResponse struct {
 	NewestRules uint32 `protobuf:"varint,100,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	// Set if it waits for nothing but archive files that no keeper has. `waiting` names one.
 	OnlyLostFiles bool `protobuf:"varint,60002,opt,name=only_lost_files,json=onlyLostFiles,proto3" json:"only_lost_files,omitempty"`
+	// Its cores for samples, and its checkers.
+	Checking      *CheckingStatus `protobuf:"bytes,70640,opt,name=checking,proto3" json:"checking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1759,13 @@ func (x *GetStatusResponse) GetOnlyLostFiles() bool {
 		return x.OnlyLostFiles
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetChecking() *CheckingStatus {
+	if x != nil {
+		return x.Checking
+	}
+	return nil
 }
 
 // What `assay status --json` prints.
@@ -4077,7 +4086,7 @@ var File_assay_v1_api_proto protoreflect.FileDescriptor
 
 const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x17assay/v1/bulletin.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\xc6\x01\n" +
+	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x17assay/v1/bulletin.proto\x1a\x16assay/v1/checker.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\xc6\x01\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\x12\x12\n" +
@@ -4164,7 +4173,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\xd8\b\n" +
+	"\x10GetStatusRequest\"\x90\t\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -4208,7 +4217,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x14signed_unsound_batch\x18p \x03(\x04R\x12signedUnsoundBatch\x12\x18\n" +
 	"\adeposed\x18o \x03(\x04R\adeposed\x12!\n" +
 	"\fnewest_rules\x18d \x01(\rR\vnewestRules\x12(\n" +
-	"\x0fonly_lost_files\x18\xe2\xd4\x03 \x01(\bR\ronlyLostFiles\"\xee\x02\n" +
+	"\x0fonly_lost_files\x18\xe2\xd4\x03 \x01(\bR\ronlyLostFiles\x126\n" +
+	"\bchecking\x18\xf0\xa7\x04 \x01(\v2\x18.assay.v1.CheckingStatusR\bchecking\"\xee\x02\n" +
 	"\rNetworkStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12%\n" +
@@ -4502,19 +4512,20 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*Finding)(nil),                 // 77: assay.v1.Finding
 	(*Keeper)(nil),                  // 78: assay.v1.Keeper
 	(*Backup)(nil),                  // 79: assay.v1.Backup
-	(*Succession)(nil),              // 80: assay.v1.Succession
-	(*AsOf)(nil),                    // 81: assay.v1.AsOf
-	(*Fact)(nil),                    // 82: assay.v1.Fact
-	(*HostRecord)(nil),              // 83: assay.v1.HostRecord
-	(*Line)(nil),                    // 84: assay.v1.Line
-	(*Figures)(nil),                 // 85: assay.v1.Figures
-	(*OrderSummary)(nil),            // 86: assay.v1.OrderSummary
-	(*PastOrder)(nil),               // 87: assay.v1.PastOrder
-	(*Cutoff)(nil),                  // 88: assay.v1.Cutoff
-	(*Class)(nil),                   // 89: assay.v1.Class
-	(*Network)(nil),                 // 90: assay.v1.Network
-	(*Checkpoint)(nil),              // 91: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 92: assay.v1.Entry
+	(*CheckingStatus)(nil),          // 80: assay.v1.CheckingStatus
+	(*Succession)(nil),              // 81: assay.v1.Succession
+	(*AsOf)(nil),                    // 82: assay.v1.AsOf
+	(*Fact)(nil),                    // 83: assay.v1.Fact
+	(*HostRecord)(nil),              // 84: assay.v1.HostRecord
+	(*Line)(nil),                    // 85: assay.v1.Line
+	(*Figures)(nil),                 // 86: assay.v1.Figures
+	(*OrderSummary)(nil),            // 87: assay.v1.OrderSummary
+	(*PastOrder)(nil),               // 88: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 89: assay.v1.Cutoff
+	(*Class)(nil),                   // 90: assay.v1.Class
+	(*Network)(nil),                 // 91: assay.v1.Network
+	(*Checkpoint)(nil),              // 92: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 93: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	61,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -4544,119 +4555,120 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	65,  // 24: assay.v1.GetStatusResponse.ordered:type_name -> assay.v1.Roster
 	78,  // 25: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
 	79,  // 26: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	64,  // 27: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	60,  // 28: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	60,  // 29: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	80,  // 30: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	81,  // 31: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
-	64,  // 32: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	81,  // 33: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 34: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
-	61,  // 35: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	81,  // 36: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 37: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	61,  // 38: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	81,  // 39: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 40: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
-	82,  // 41: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	82,  // 42: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	82,  // 43: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	81,  // 44: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 45: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
-	38,  // 46: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	81,  // 47: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 48: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
-	83,  // 49: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	81,  // 50: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 51: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
-	83,  // 52: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	81,  // 53: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 54: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
-	83,  // 55: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	81,  // 56: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 57: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
-	84,  // 58: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	81,  // 59: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 60: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
-	85,  // 61: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
-	81,  // 62: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
-	81,  // 63: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
-	86,  // 64: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
-	81,  // 65: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 66: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	61,  // 67: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	87,  // 68: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	88,  // 69: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	89,  // 70: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	90,  // 71: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	91,  // 72: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	92,  // 73: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	64,  // 74: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	82,  // 75: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	83,  // 76: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	91,  // 77: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	58,  // 78: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	57,  // 79: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
-	25,  // 80: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,   // 81: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,   // 82: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,   // 83: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
-	7,   // 84: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	9,   // 85: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	11,  // 86: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	17,  // 87: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13,  // 88: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	15,  // 89: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	20,  // 90: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	22,  // 91: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	24,  // 92: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	29,  // 93: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	31,  // 94: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	33,  // 95: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	35,  // 96: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	37,  // 97: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	40,  // 98: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	42,  // 99: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	44,  // 100: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	46,  // 101: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	48,  // 102: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	50,  // 103: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
-	52,  // 104: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
-	54,  // 105: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	56,  // 106: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	27,  // 107: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,   // 108: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,   // 109: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,   // 110: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
-	8,   // 111: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	10,  // 112: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	12,  // 113: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	19,  // 114: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14,  // 115: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	16,  // 116: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	21,  // 117: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	23,  // 118: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	25,  // 119: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	30,  // 120: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	32,  // 121: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	34,  // 122: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	36,  // 123: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	39,  // 124: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	41,  // 125: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	43,  // 126: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	45,  // 127: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	47,  // 128: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	49,  // 129: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	51,  // 130: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
-	53,  // 131: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
-	55,  // 132: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	59,  // 133: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	28,  // 134: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	108, // [108:135] is the sub-list for method output_type
-	81,  // [81:108] is the sub-list for method input_type
-	81,  // [81:81] is the sub-list for extension type_name
-	81,  // [81:81] is the sub-list for extension extendee
-	0,   // [0:81] is the sub-list for field type_name
+	80,  // 27: assay.v1.GetStatusResponse.checking:type_name -> assay.v1.CheckingStatus
+	64,  // 28: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	60,  // 29: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	60,  // 30: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	81,  // 31: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	82,  // 32: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
+	64,  // 33: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	82,  // 34: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 35: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
+	61,  // 36: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	82,  // 37: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 38: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	61,  // 39: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	82,  // 40: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 41: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
+	83,  // 42: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	83,  // 43: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	83,  // 44: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	82,  // 45: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 46: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
+	38,  // 47: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	82,  // 48: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 49: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
+	84,  // 50: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	82,  // 51: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 52: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
+	84,  // 53: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	82,  // 54: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 55: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
+	84,  // 56: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	82,  // 57: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 58: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
+	85,  // 59: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	82,  // 60: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 61: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
+	86,  // 62: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	82,  // 63: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
+	82,  // 64: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
+	87,  // 65: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	82,  // 66: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
+	83,  // 67: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	61,  // 68: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	88,  // 69: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	89,  // 70: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	90,  // 71: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	91,  // 72: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	92,  // 73: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	93,  // 74: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	64,  // 75: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	83,  // 76: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	84,  // 77: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	92,  // 78: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	58,  // 79: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	57,  // 80: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
+	25,  // 81: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,   // 82: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,   // 83: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,   // 84: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
+	7,   // 85: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	9,   // 86: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	11,  // 87: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	17,  // 88: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13,  // 89: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	15,  // 90: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	20,  // 91: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	22,  // 92: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	24,  // 93: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	29,  // 94: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	31,  // 95: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	33,  // 96: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	35,  // 97: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	37,  // 98: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	40,  // 99: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	42,  // 100: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	44,  // 101: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	46,  // 102: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	48,  // 103: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	50,  // 104: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	52,  // 105: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	54,  // 106: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	56,  // 107: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	27,  // 108: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,   // 109: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,   // 110: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,   // 111: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
+	8,   // 112: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	10,  // 113: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	12,  // 114: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	19,  // 115: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14,  // 116: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	16,  // 117: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	21,  // 118: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	23,  // 119: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	25,  // 120: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	30,  // 121: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	32,  // 122: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	34,  // 123: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	36,  // 124: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	39,  // 125: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	41,  // 126: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	43,  // 127: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	45,  // 128: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	47,  // 129: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	49,  // 130: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	51,  // 131: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	53,  // 132: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	55,  // 133: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	59,  // 134: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	28,  // 135: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	109, // [109:136] is the sub-list for method output_type
+	82,  // [82:109] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -4666,6 +4678,7 @@ func file_assay_v1_api_proto_init() {
 	}
 	file_assay_v1_books_proto_init()
 	file_assay_v1_bulletin_proto_init()
+	file_assay_v1_checker_proto_init()
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
 	file_assay_v1_api_proto_msgTypes[59].OneofWrappers = []any{
