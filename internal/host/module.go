@@ -22,7 +22,7 @@ func (p *Pool) loadPuzzle(ctx context.Context, params *pb.Params, source load.So
 	if puzzle.IsModule(params.GetPuzzle()) {
 		headroom.Reserve(p.Cores() * moduleGarbagePerCore)
 	}
-	return load.Puzzle(ctx, params, source)
+	return p.Modules.Puzzle(ctx, params, source)
 }
 
 // loadPuzzle returns the puzzle of some settings, and tries for its module until ctx ends.
@@ -43,7 +43,7 @@ func (h *Host) warnIfUncompiled(ctx context.Context, kind string) {
 	if !puzzle.IsModule(kind) {
 		return
 	}
-	if module, err := load.Module(ctx, kind, h.module); err == nil && module.Uncompiled() != nil {
+	if module, err := h.config.Pool.Modules.Module(ctx, kind, h.module); err == nil && module.Uncompiled() != nil {
 		h.log.Warn("the module runs in an interpreter", "why", module.Uncompiled(), "advice", adviceUncompiled)
 	}
 }
@@ -56,6 +56,6 @@ func (h *Host) fetchAhead(kind string) {
 	}
 	h.running.Go(func() {
 		defer h.fetchingAhead.Store(false)
-		_, _ = load.Module(h.life, kind, h.module)
+		_, _ = h.config.Pool.Modules.Module(h.life, kind, h.module)
 	})
 }

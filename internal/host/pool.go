@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/load"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 
 // Pool shares a machine between hosts, first come first served.
 type Pool struct {
+	// Modules is nil, except for a machine that is played in virtual time.
+	Modules *load.Cache
+
 	cores, writes chan struct{}
 	// urgent has as many places as cores, for short jobs that must not queue behind the others.
 	urgent chan struct{}

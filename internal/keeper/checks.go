@@ -16,7 +16,7 @@ import (
 const jobRecheck = 250 * time.Millisecond
 
 // checkWorkers returns how many jobs run at once if memory allows. It leaves one thread to the log and the API, if there are several.
-func checkWorkers() int { return max(1, runtime.GOMAXPROCS(0)-1) }
+func (k *Keeper) checkWorkers() int { return max(1, cmp.Or(k.config.Cores, runtime.GOMAXPROCS(0))-1) }
 
 // runChecks runs the samples that fall to this keeper.
 func (k *Keeper) runChecks(ctx context.Context) error {

@@ -58,6 +58,7 @@ import (
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/runner"
 	"kestrelgrid.example/assay/puzzle/trust"
 )
@@ -96,6 +97,10 @@ type Config struct {
 	Recall recall.Options
 	// Memory is the limit of the whole process in bytes; headroom.DefaultLimit if 0.
 	Memory int64
+	// Cores is how many the keeper has; all of the process's if 0.
+	Cores int
+	// Modules is nil, except for a machine that is played in virtual time.
+	Modules *load.Cache
 	// Runner, if it has a command, runs a module's samples on which no bond rests. By default it has a copy for each worker.
 	Runner runner.Config
 	// RunnerClass is the class whose module that is.
@@ -185,7 +190,7 @@ func Open(config Config) (*Keeper, error) {
 		toPropose: make(wake.Nudge, 1), toLogNotes: make(wake.Nudge, 1), toArchive: make(wake.Nudge, 1),
 		skipWarnings: rate.Sometimes{Interval: time.Second},
 	}
-	k.trials = newTrials(checkWorkers(), k.memory())
+	k.trials = newTrials(k.checkWorkers(), k.memory())
 	k.missed.Store = &misses.File{Dir: config.Data}
 	if err := identity.NameNetwork(k.signer.Network); err != nil {
 		return nil, err
@@ -257,7 +262,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.core, err = core.New(core.Config{
 		ID: k.ID(), Network: k.config.Network, Genesis: k.config.Genesis, Archive: k.archive, KeepOpenings: k.config.KeepOpenings,
 		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: k.workersUnder, FirstNonce: mathrand.Uint64(),
-		Signer: k.signer, Skipped: k.reportSkipped, Runner: &k.runner, NotesWait: k.toLogNotes.Send, Applied: k.bulletins.Applied,
+		Signer: k.signer, Skipped: k.reportSkipped, Runner: &k.runner, Modules: k.config.Modules, NotesWait: k.toLogNotes.Send, Applied: k.bulletins.Applied,
 		StoreNotes: k.notes.Keep, StoredNotes: storedNotes,
 		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) && k.mender.DoneWithOpenings() },
 	})

@@ -65,7 +65,7 @@ func (k *Keeper) tryModule(ctx context.Context, view *ledger.View, class string)
 func (k *Keeper) compile(ctx context.Context, view *ledger.View, kind string) (module *wasm.Module, err error) {
 	if puzzle.IsModule(kind) {
 		err = k.trials.inTurn(ctx, func() (err error) {
-			module, err = load.Module(ctx, kind, load.From(view.Module(kind)))
+			module, err = k.config.Modules.Module(ctx, kind, load.From(view.Module(kind)))
 			return err
 		})
 	}

@@ -16,7 +16,7 @@ const sampleMemoryParts = 4
 
 // workersUnder returns how many jobs this keeper runs at once under some settings.
 func (k *Keeper) workersUnder(params *pb.Params) int {
-	return workersWithin(checkWorkers(), k.memory(), params)
+	return workersWithin(k.checkWorkers(), k.memory(), params)
 }
 
 func (k *Keeper) memory() int64 { return cmp.Or(k.config.Memory, defaultMemory()) }

@@ -2,6 +2,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,19 +37,30 @@ func CheckRules(module []byte, rules uint32) error {
 
 // Puzzle returns the puzzle of some settings. It asks the source only for a module that this process has not compiled yet.
 func Puzzle(ctx context.Context, params *pb.Params, source Source) (puzzle.Puzzle, error) {
+	return compiled.Puzzle(ctx, params, source)
+}
+
+// Module returns the compiled module with the given name. It refuses bytes that have another hash.
+func Module(ctx context.Context, kind string, source Source) (*wasm.Module, error) {
+	return compiled.Module(ctx, kind, source)
+}
+
+// Puzzle is the function [Puzzle], with this cache.
+func (c *Cache) Puzzle(ctx context.Context, params *pb.Params, source Source) (puzzle.Puzzle, error) {
 	if !puzzle.IsModule(params.GetPuzzle()) {
 		return puzzle.New(params.GetPuzzle(), params.GetCost())
 	}
-	module, err := Module(ctx, params.GetPuzzle(), source)
+	module, err := c.Module(ctx, params.GetPuzzle(), source)
 	if err != nil {
 		return nil, err
 	}
 	return module.Puzzle(params.GetCost()), nil
 }
 
-// Module returns the compiled module with the given name. It refuses bytes that have another hash.
-func Module(ctx context.Context, kind string, source Source) (*wasm.Module, error) {
-	if module := compiled.find(kind); module != nil {
+// Module is the function [Module], with this cache.
+func (c *Cache) Module(ctx context.Context, kind string, source Source) (*wasm.Module, error) {
+	c = cmp.Or(c, &compiled)
+	if module := c.find(kind); module != nil {
 		return module, nil
 	}
 	binary, err := source(ctx, kind)
@@ -59,7 +71,7 @@ func Module(ctx context.Context, kind string, source Source) (*wasm.Module, erro
 		return nil, err
 	}
 	// Other callers may wait for the same compilation, so it outlasts this one's context.
-	module, err, _ := compiled.compiling.Do(kind, func() (any, error) { return compiled.add(context.WithoutCancel(ctx), kind, binary) })
+	module, err, _ := c.compiling.Do(kind, func() (any, error) { return c.add(context.WithoutCancel(ctx), kind, binary) })
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", kind, err)
 	}
@@ -67,9 +79,13 @@ func Module(ctx context.Context, kind string, source Source) (*wasm.Module, erro
 }
 
 // compiled is shared by the whole process, which may run thousands of hosts. A name is a hash, so it never goes stale.
-var compiled cache
+var compiled Cache
 
-type cache struct {
+// Cache holds one machine's compiled modules, and so what it knows of their engines. Nil stands for that of the process.
+type Cache struct {
+	// Adapt, if set, replaces each module as it is loaded. It is for machines that are played in virtual time.
+	Adapt func(*wasm.Module) *wasm.Module
+
 	compiling singleflight.Group
 	mu        sync.Mutex
 	// entries has the newest first.
@@ -81,7 +97,7 @@ type entry struct {
 	module *wasm.Module
 }
 
-func (c *cache) find(kind string) *wasm.Module {
+func (c *Cache) find(kind string) *wasm.Module {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if i := slices.IndexFunc(c.entries, func(e entry) bool { return e.kind == kind }); i >= 0 {
@@ -90,13 +106,16 @@ func (c *cache) find(kind string) *wasm.Module {
 	return nil
 }
 
-func (c *cache) add(ctx context.Context, kind string, binary []byte) (*wasm.Module, error) {
+func (c *Cache) add(ctx context.Context, kind string, binary []byte) (*wasm.Module, error) {
 	if module := c.find(kind); module != nil {
 		return module, nil
 	}
 	module, err := wasm.Load(ctx, binary)
 	if err != nil {
 		return nil, err
+	}
+	if c.Adapt != nil {
+		module = c.Adapt(module)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

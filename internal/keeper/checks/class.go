@@ -166,7 +166,7 @@ func seedTime(view *ledger.View, now time.Duration) time.Duration {
 func newClassPlanner(config Config, view *ledger.View, part protocol.Part, claims []claim, now time.Duration) *classPlanner {
 	summary := protocol.InClass(view.Summary(), part.Class)
 	params := summary.GetParams()
-	work, err := load.Puzzle(context.Background(), params, load.From(view.Module(params.GetPuzzle())))
+	work, err := config.Modules.Puzzle(context.Background(), params, load.From(view.Module(params.GetPuzzle())))
 	if err != nil {
 		work = unloadable{why: err}
 	}

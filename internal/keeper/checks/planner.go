@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/trust"
 )
 
@@ -22,8 +23,9 @@ type Config struct {
 	Network []byte
 	// Workers returns how many jobs run at once under some settings. Nil stands for one.
 	Workers func(*pb.Params) int
-	// Runner may be nil.
-	Runner *trust.Runner
+	// Runner and Modules may be nil.
+	Runner  *trust.Runner
+	Modules *load.Cache
 	// Secret is known to no other. It chooses the samples that this keeper runs in two engines.
 	Secret []byte
 	// Submit queues a command for the log. It calls done once the command is applied or given up.

@@ -14,7 +14,7 @@ const behindEntries = 4
 
 func (c *Core) newPlanner() *checks.Planner {
 	return checks.New(checks.Config{
-		Keeper: c.config.ID, Network: c.network, Workers: c.config.Workers, Runner: c.config.Runner,
+		Keeper: c.config.ID, Network: c.network, Workers: c.config.Workers, Runner: c.config.Runner, Modules: c.config.Modules,
 		Secret: c.config.Signer.Sign(canon.New("keepers-secret").Bytes(c.network).Sum()), // this signature is never shown
 		Submit: func(command *pb.Command, done func()) {
 			c.outbox.add(command, func(ledger.Result) { done() })

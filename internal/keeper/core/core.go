@@ -25,6 +25,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/bounded"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/trust"
 )
 
@@ -52,6 +53,8 @@ type Config struct {
 	Workers func(*pb.Params) int
 	// Runner, if set, runs the samples that it is trusted with.
 	Runner *trust.Runner
+	// Modules may be nil.
+	Modules *load.Cache
 	// NewestRules is the last version that this keeper will run; protocol.Version if 0.
 	NewestRules uint32
 	// NotesWait is called, and must not block, when LogNotes has work to do.

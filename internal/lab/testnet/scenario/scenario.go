@@ -72,6 +72,8 @@ type Scenario struct {
 	SteadyWork bool `toml:"steady_work,omitempty"`
 	// ColdStart begins epoch 1 while steady hosts still connect.
 	ColdStart bool `toml:"-"`
+	// UnitTime is what a unit of the module takes one core in virtual time. Each steady host is then a machine with the cores for its score.
+	UnitTime time.Duration `toml:"-"`
 	// UpgradeFrom is the program of the release before this one. The network starts on it, and is upgraded as it runs.
 	UpgradeFrom string `toml:"upgrade_from,omitempty"`
 

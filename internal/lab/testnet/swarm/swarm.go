@@ -56,6 +56,8 @@ type Config struct {
 	Data string
 	// Cores is how many the hosts share for work and checks; all if 0.
 	Cores int
+	// Machine, if set, gives each host cores of its own. Their speed then takes the place of a steady rate.
+	Machine func(scenario.Host) *host.Pool
 	// Routes maps a keeper's address to the one to dial in its place.
 	Routes map[string]string
 	// Dial opens the connections; a net.Dialer does if it is nil.
@@ -132,7 +134,7 @@ func Run(ctx context.Context, c Config) (err error) {
 }
 
 func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members []scenario.Host) (err error) {
-	steadyOnModule := s.Scenario.SteadyWork && s.Scenario.ModuleIn(1) != nil
+	steadyOnModule := s.Scenario.SteadyWork && s.Scenario.ModuleIn(1) != nil && s.Machine == nil
 	var connections *client.Client
 	for _, member := range members {
 		ears := new(hearing)
@@ -152,8 +154,14 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 			Plan: func(epoch uint64) host.Plan {
 				plan := script.Plan(epoch)
 				plan.Counters = s.record.counters(epoch)
+				if s.Machine != nil {
+					plan.Rate = 0
+				}
 				return plan
 			},
+		}
+		if s.Machine != nil {
+			config.Pool = s.Machine(member)
 		}
 		if s.WorkFromArrival {
 			config = ears.attendTo(config)

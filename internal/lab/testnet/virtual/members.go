@@ -115,6 +115,9 @@ func (w *world) startKeeper(listed *pb.Keeper) error {
 			Network: w.Network, Genesis: genesis, Keys: w.Layout.Keys(id), Data: data,
 			KeepOpenings: w.Scenario.Epochs, Connect: w.dialer(p, links), Logger: log,
 		}
+		if unit := w.Scenario.UnitTime; unit > 0 {
+			config.Cores, config.Memory, config.Modules = keeperCores, keeperMemory, newMachine(keeperCores, unit, id)
+		}
 		if w.Scenario.Strikes(false, scenario.Skew.Is) {
 			config.Clock = skew.Clock(p.life, m.Clock.Path)
 		}
@@ -184,8 +187,12 @@ func (w *world) startSwarm(index int) error {
 	}
 	w.hosts = append(w.hosts, m)
 	return w.launch(m, fmt.Sprint("swarm-", index), func(p *program, log *slog.Logger) error {
-		return swarm.Run(p.life, swarm.Config{
+		config := swarm.Config{
 			Scenario: w.Scenario, Network: w.Network, Process: index, History: w.Folder.History(), Dial: w.dialer(p, links), Ready: p.sayReady, Log: log,
-		})
+		}
+		if w.Scenario.UnitTime > 0 {
+			config.Machine = w.machineOf
+		}
+		return swarm.Run(p.life, config)
 	})
 }

@@ -1,6 +1,6 @@
 // Package virtual plays a scenario with the real keepers, relays, client and hosts in one process, on a network and
 // disks in memory. Under testing/synctest an epoch then takes only the processor time that it needs, and no
-// figure depends on the machine. Computing takes no time there, so it shows nothing of overload.
+// figure depends on the machine. Computing takes no time there, but for a scenario's UnitTime, so it shows little of overload.
 package virtual
 
 import (
@@ -29,7 +29,7 @@ import (
 )
 
 // longestRun turns a stall into a failure.
-const longestRun = time.Hour
+const longestRun = 2 * time.Hour
 
 // world is one run.
 type world struct {
