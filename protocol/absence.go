@@ -30,9 +30,9 @@ func NextPause(from, until uint64) uint64 { return from + PauseSpacing*(until-fr
 // Leased reports whether a lease covers the open epoch.
 func Leased(a *pb.Absence, open uint64) bool { return a != nil && a.GetLeasedUntil() >= open }
 
-// Excused reports whether a lease or a pause covers the open epoch.
+// Excused reports whether a lease, a pause or the wait for an imported host covers the open epoch.
 func Excused(a *pb.Absence, open uint64) bool {
-	return a != nil && max(a.GetLeasedUntil(), a.GetPausedUntil()) >= open
+	return a != nil && max(a.GetLeasedUntil(), a.GetPausedUntil(), a.GetAwaitedUntil()) >= open
 }
 
 // PaidWeight returns the weight by which a payout's share for checking is paid.

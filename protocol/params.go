@@ -8,6 +8,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -73,6 +75,13 @@ func CheckParams(p *pb.Params) error {
 	if err := checkPuzzle(p); err != nil {
 		return err
 	}
+	leastBond := uint64(1)
+	if p.GetShadow() {
+		if !proto.Equal(p, ShadowParams(p)) {
+			return malformed("in shadow the fee, bonds, reward and pool are 0")
+		}
+		leastBond = 0
+	}
 	shortest, longest := uint64(minPhase.Milliseconds()), uint64(maxPhase.Milliseconds())
 	for _, s := range []struct {
 		name             string
@@ -85,7 +94,7 @@ func CheckParams(p *pb.Params) error {
 		{"validation_ms", uint64(max(p.GetValidationMs(), 0)), shortest, longest},
 		{"escalation_ms", uint64(max(p.GetEscalationMs(), 0)), shortest, longest},
 		{"fee", p.GetFee(), 0, MaxFixedAmount},
-		{"bond_fixed", p.GetBondFixed(), 1, MaxFixedAmount},
+		{"bond_fixed", p.GetBondFixed(), leastBond, MaxFixedAmount},
 		{"bond_per_unit", p.GetBondPerUnit(), 0, MaxRate},
 		{"reward_per_unit", p.GetRewardPerUnit(), 0, MaxRate},
 		{"reward_pool", p.GetRewardPool(), 0, MaxFixedAmount},

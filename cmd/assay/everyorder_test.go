@@ -88,6 +88,9 @@ var steeringKinds = []orderKind{
 	{command: "backups forget --force BACKUP", later: "backups add BACKUP", network: withBackup},
 	{command: "backups add", before: "backups forget --force BACKUP; " + awaitFeeding, later: "backups forget --force BACKUP", network: withBackup},
 	{command: "reset-peak", later: "reset-peak"},
+	// A list that another keeps out is refused in TestAListThatWasRefusedIsNeverLoaded.
+	{command: "go-live --hosts OLD --force", later: "go-live --cancel", network: inShadow},
+	{command: "go-live --cancel", before: "go-live --hosts OTHER --force", later: "go-live --hosts OLD --force", network: inShadow},
 	{command: "keepers remove 3", later: "status --wait 2m; keepers remove 2; status --wait 2m", network: withThreeKeepers},
 	{command: "keys replace --with SECRET", later: "keys replace --with STRANGER --operator-key SECRET"},
 	{command: "keepers add INVITATION", later: "status --wait 2m; keepers remove 4; status --wait 2m", network: withThreeKeepers},
@@ -221,6 +224,10 @@ func shopOn(t *testing.T, c *keepertest.Cluster, covered *sync.Map) *shop {
 		s.words["BACKUP"] = fmt.Sprint(b.GetId())
 	}
 	s.words["PUBLIC"] = s.do("keys new SECRET")
+	if c.Epoch().GetParams().GetShadow() {
+		s.words["OLD"], s.words["OTHER"] = fileHolding(t, "name,weight,balance\nhost-0,1,5\n"), fileHolding(t, "name,weight,balance\nhost-0,1,6\n")
+		return s
+	}
 	s.do(fmt.Sprintf("credit --id a --name golf %s 100000; credit --id b --name acme %s 100000", s.do("host init"), s.do("owner init")))
 	s.words["CONSENT"] = s.do("host init --dir M1; host consent acme --dir M1")
 	s.do("owner add CONSENT 5 --name m1")
@@ -244,7 +251,7 @@ func (s *shop) parse(line string) (*cobra.Command, []string) {
 	return map[string]func() *cobra.Command{
 		"credit": creditCommand, "debit": debitCommand, "lease": leaseCommand, "params": paramsCommand, "class": classCommand, "hold": holdCommand,
 		"release": releaseCommand, "reset-peak": resetPeakCommand, "payouts": payoutsCommand, "keys": keysCommand, "owner": ownerCommand, "host": hostCommand, "draft": draftCommand,
-		"ban": banCommand, "unban": unbanCommand, "upgrade": upgradeCommand, "backups": backupsCommand, "keepers": keepersCommand, "status": statusCommand,
+		"go-live": goLiveCommand, "ban": banCommand, "unban": unbanCommand, "upgrade": upgradeCommand, "backups": backupsCommand, "keepers": keepersCommand, "status": statusCommand,
 	}[args[0]](), args[1:]
 }
 
@@ -370,7 +377,7 @@ func (s *shop) state() string {
 	text := fmt.Sprint(now.GetNextParams().GetFee(), now.GetEpoch().GetAttempt(), now.GetEpoch().GetHoldEpoch(), len(now.GetNextClasses()),
 		now.GetPayoutDelayMs(), now.GetGrants(), hex.EncodeToString(now.GetPaymentsKey()), now.GetRecovery(), now.GetEpoch().GetUpgradeEpoch(), s.backupsAreClosed())
 	roster := protocol.OrderedRoster(now.GetRoster(), now.GetNextRoster())
-	text += fmt.Sprintln(setup.IDs(roster.GetKeepers()), roster.GetGeneration(), len(roster.GetSuccessions()), len(now.GetResetPeaks()))
+	text += fmt.Sprintln(setup.IDs(roster.GetKeepers()), roster.GetGeneration(), len(roster.GetSuccessions()), len(now.GetResetPeaks()), now.GetShadow(), now.GetShadowRows())
 	for _, b := range now.GetBackups() {
 		if !b.GetUnlisted() {
 			text += fmt.Sprintln("backup", b.GetId())

@@ -107,7 +107,9 @@ func (f *hostFlags) forecast(ctx context.Context, length time.Duration) (host.Fo
 		return host.Forecast{}, nil, err
 	}
 	peak := protocol.CarriedPeak(params, settings.GetTableOrigin())
-	return host.NewForecast(params, peak, pace, f.limits, account, seal), cmp.Or(account, &pb.Account{Key: m.signer.Public()}), nil
+	forecast := host.NewForecast(params, peak, pace, f.limits, account, seal)
+	forecast.Shadow = epoch.GetParams().GetShadow()
+	return forecast, cmp.Or(account, &pb.Account{Key: m.signer.Public()}), nil
 }
 
 // weightUnder converts a weight of an epoch's table, which the epoch before measured, to other settings.
@@ -143,6 +145,9 @@ func printForecast(w io.Writer, f host.Forecast, account *pb.Account) {
 		f.Duties, f.DutySeconds, f.WindowSeconds, verdict)
 	// All that a machine holds above its allowance goes to its owner at the next settlement, a credit too.
 	switch owned := len(account.GetOwner()) > 0; {
+	case f.Shadow:
+		fmt.Fprintln(w, "\nThe network is in shadow, so the host needs no funds yet. These prices hold once it goes live.")
+		return
 	case owned && min(f.Held, account.GetAllowance()) < f.Needed:
 		fmt.Fprintf(w, "\nAsk the machine's owner to run `assay owner fund %x %d`.\n", account.GetKey(), max(f.Needed, account.GetAllowance()))
 	case f.Held < f.Needed:

@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/enrol"
 	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -24,12 +25,12 @@ type initFlags struct {
 	remains
 	dir, name, hosts string
 	// newBackup is the place of the new network's own backup.
-	newBackup   string
-	deal, force bool
-	relays      []string
-	sites       []string
-	params      *paramChanges
-	totals      weights.Totals
+	newBackup           string
+	deal, force, shadow bool
+	relays              []string
+	sites               []string
+	params              *paramChanges
+	totals              weights.Totals
 }
 
 func init() { root.AddCommand(initCommand()) }
@@ -50,6 +51,9 @@ with no key gets one in DIR/hosts. One with no balance gets two bonds and a fee 
 of its weight, so give either balances, or weights in units of score.
 With no file, the network starts empty, and keepers check all claims while hosts are few.
 The default fee follows --min-score and --reward-per-unit.
+
+With --shadow, the network checks and weighs work with no money, beside a market's old
+system, until "assay go-live". The file then only says which hosts may claim.
 
 With --deal, give each keeper's HOST:PORT, or HOST:PORT,PEERHOST:PORT, in place of an
 invitation. All secrets are then made here, which suits a network on one machine.
@@ -76,6 +80,7 @@ the copy reaches. That is refused if it lacks a debit in --receipts or an order 
 	flags.Uint64Var(&f.lastEntry, "last-entry", 0, "with --survivor, replay the entries that init calls doubtful up to this `index`")
 	f.addEvidenceFlags(cmd)
 	flags.StringVar(&f.newBackup, "backup", "", "with --deal, start the backup that payments wait for at an empty `place`, which is a folder or s3://...")
+	flags.BoolVar(&f.shadow, "shadow", false, "run with no funds, fees or rewards until assay go-live")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.StringSliceVar(&f.sites, "sites", nil, "the `names` of the keepers' sites, one for each in their order, and then one for each --relay")
@@ -87,6 +92,8 @@ the copy reaches. That is refused if it lacks a debit in --receipts or an order 
 	cmd.MarkFlagsMutuallyExclusive("from-backup", weights.BalanceFlag)
 	f.params = paramFlags(cmd, protocol.DefaultParams())
 	cmd.MarkFlagsMutuallyExclusive("hosts", "from-backup")
+	cmd.MarkFlagsMutuallyExclusive("shadow", "from-backup")
+	cmd.MarkFlagsMutuallyExclusive("shadow", weights.BalanceFlag)
 	return cmd
 }
 
@@ -152,21 +159,16 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report string, err error) {
 	if f.backup == "" {
 		params := protocol.DefaultParams()
-		rows, ignored, err := f.readHosts()
-		if f.hosts == "" {
+		if f.hosts == "" || f.shadow {
 			params.SmallBelow = protocol.DefaultSmallBelow
 		}
 		module, badParams := f.params.apply(cmd.Context(), params, load.From(nil))
-		if err := errors.Join(err, badParams); err != nil {
-			return nil, "", err
-		}
 		if !cmd.Flags().Changed("fee") {
 			params.Fee = protocol.DefaultFee(params)
 		}
-		printIgnored(cmd, f.hosts, ignored)
-		start, err = operator.FromTable(rows, params)
-		if err != nil {
-			return nil, "", fmt.Errorf("%s: %w", f.hosts, err)
+		start, err = f.startFromHosts(cmd, params)
+		if err := errors.Join(err, badParams); err != nil {
+			return nil, "", err
 		}
 		start.Module = module
 		return start, "", nil
@@ -183,11 +185,30 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report str
 	return start, report, err
 }
 
-func (f *initFlags) readHosts() ([]weights.Row, weights.Ignored, error) {
-	if f.hosts == "" {
-		return nil, weights.Ignored{}, nil
+func (f *initFlags) startFromHosts(cmd *cobra.Command, params *pb.Params) (*operator.Start, error) {
+	switch {
+	case f.hosts == "" && f.shadow:
+		return operator.InShadow(nil, params), nil
+	case f.hosts == "":
+		return operator.FromTable(nil, params)
+	case f.shadow:
+		rows, ignored, err := weights.ReadMarketFile(f.hosts, false, f.totals)
+		if err != nil {
+			return nil, err
+		}
+		printIgnored(cmd, f.hosts, ignored)
+		return operator.InShadow(rows, params), nil
 	}
-	return weights.ReadHostsFile(f.hosts, f.totals)
+	rows, ignored, err := weights.ReadHostsFile(f.hosts, f.totals)
+	if err != nil {
+		return nil, err
+	}
+	printIgnored(cmd, f.hosts, ignored)
+	start, err := operator.FromTable(rows, params)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.hosts, err)
+	}
+	return start, nil
 }
 
 func foundInvited(ctx context.Context, layout setup.Layout, plan setup.Plan, keepers []string) (*setup.Dealt, error) {
@@ -225,6 +246,9 @@ func dealtHome(layout setup.Layout, id uint64) enrol.Home {
 func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Start, report string) {
 	layout := founded.Layout
 	fmt.Fprintf(w, "Founded %q with %d hosts, who hold %d in all.\n%s", f.name, len(start.Accounts), founded.Genesis.GetTotals().GetCredited(), report)
+	if protocol.InShadow(founded.Genesis.GetShadow()) {
+		fmt.Fprintln(w, explain.Shadow)
+	}
 	for _, k := range founded.Network.GetKeepers() {
 		fmt.Fprintf(w, "  keeper %d at %s", k.GetId(), k.GetAddress())
 		if f.deal {

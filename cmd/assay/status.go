@@ -239,6 +239,9 @@ func printOpenEpoch(w io.Writer, e *pb.Epoch, now int64) {
 			n.GetPassed(), n.GetFailed(), n.GetUndecided(), n.GetUpheld(), n.GetRejected(), n.GetAbandoned())
 	}
 	fmt.Fprintln(w)
+	if e.GetParams().GetShadow() {
+		fmt.Fprintln(w, explain.Shadow)
+	}
 	for _, class := range protocol.Classes(e) {
 		in := protocol.InClass(e, class)
 		if rate := protocol.RateOf(in.GetParams(), in.GetPeakPace()); rate.Lowered() && len(e.GetClasses()) > 0 {

@@ -149,6 +149,8 @@ type Forecast struct {
 	FirstReward uint64 `json:"first_reward"`
 	// Trial is set if the class is one, so that neither reward nor fee is paid yet.
 	Trial bool `json:"trial,omitempty"`
+	// Shadow is set if the network is in shadow, so that these prices do not hold yet.
+	Shadow bool `json:"shadow,omitempty"`
 	// Declines is set if Reward falls so far short of the fee that the host would make no claim.
 	Declines bool `json:"declines"`
 	// Needed lets the host claim Score in every epoch: the last claim's bond

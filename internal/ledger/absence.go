@@ -113,6 +113,9 @@ func (s *state) settleAbsence(of *account, next *pb.Account, class *classSettlem
 		if !stays(p) || a.GetPausedUntil() <= now {
 			a.PausedUntil = 0
 		}
+		if !stays(p) || a.GetAwaitedUntil() <= now || p.GetPace() > 0 {
+			a.AwaitedUntil = 0
+		}
 		if a.GetNextPause() <= now+1 {
 			a.NextPause = 0
 		}

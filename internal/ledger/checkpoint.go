@@ -65,6 +65,7 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin func(class string) *p
 		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster, Dealing: l.dealing, NextDealing: l.nextDealing,
 		Backups: l.backups.selfListed, BackupsClosed: l.backups.closed, ListedBackups: l.backups.listed, BackupWords: l.backups.words,
 		Orders: l.orders, Cutoffs: l.lastingCutoffs(next), Usage: l.usage, FormerGrants: l.lastingFormerGrants(),
+		Shadow: l.shadow,
 		Grants: l.grants, Recovery: l.recovery, PayoutDelayMs: l.payoutDelayMs, AddressKeys: l.addressKeys, Classes: withOrigins(l.nextClasses, origin),
 	}
 }
@@ -88,7 +89,7 @@ func checkCheckpoint(c *pb.Checkpoint) error {
 	if err := cmp.Or(checkNextRoster(c), checkReadyKeepers(c), checkClasses(c), checkGrantList(c.GetGrants()), checkRecovery(c.GetRecovery())); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkAddressKeys(c.GetAddressKeys()), checkAccounts(c.GetAccounts())); err != nil {
+	if err := cmp.Or(checkAddressKeys(c.GetAddressKeys()), checkAccounts(c.GetAccounts()), checkShadow(c)); err != nil {
 		return err
 	}
 	return checkTies(c.GetAccounts())

@@ -17,6 +17,7 @@ func (s *state) paramsOf(class string) *pb.Params { return protocol.ClassParams(
 func (l *Ledger) openClasses() {
 	l.summary.Classes, l.summary.IdleSlots = nil, l.idleSlotsOf(protocol.MainClass)
 	for _, c := range withTimetable(l.before.GetClasses(), l.params()) {
+		c.Params = l.priced(c.GetParams())
 		_, rows, _ := l.table.Class(c.GetName())
 		l.summary.Classes = append(l.summary.Classes, &pb.ClassEpoch{
 			Name: c.GetName(), Params: c.GetParams(), Validators: uint32(rows), PeakPace: protocol.CarriedPeak(c.GetParams(), c.GetTableOrigin()),

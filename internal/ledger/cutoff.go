@@ -110,6 +110,9 @@ func (s *state) subjectsSetBy(o *pb.Order) (subjects []string) {
 	if o.ResetPeak != nil {
 		subjects = append(subjects, peakSubject(o.GetResetPeak()))
 	}
+	if o.GetGoLive().GetCancel() {
+		subjects = append(subjects, goLiveSubject)
+	}
 	if o.GetKeeps() != "" {
 		subjects = append(subjects, o.GetKeeps())
 	}
@@ -130,6 +133,11 @@ func subjectsReliedOnBy(o *pb.Order) (subjects []string) {
 	}
 	if o.GetSetsParams() > 0 {
 		subjects = append(subjects, paramsSubject)
+	}
+	if o.GetGoLive().GetCancel() {
+		subjects = append(subjects, importSubject)
+	} else if o.GetGoLive() != nil {
+		subjects = append(subjects, goLiveSubject)
 	}
 	// With at_once, an order sets all of the open epoch's settings.
 	if mainParams(o) != nil && (o.GetSetsParams() == 0 || o.GetAtOnce()) {
@@ -156,6 +164,9 @@ func (s *state) subjectsDisturbedBy(o *pb.Order) (subjects []string) {
 	}
 	if o.GetSetsParams() > 0 {
 		subjects = append(subjects, someParamsSubject)
+	}
+	if len(o.GetGoLive().GetRows()) > 0 {
+		subjects = append(subjects, importSubject)
 	}
 	return subjects
 }

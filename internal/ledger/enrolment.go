@@ -43,7 +43,8 @@ func (s *state) planEnrolment(e *pb.Enrolment) (change, error) {
 	}
 	adoption := &pb.OwnerOrder{Machine: e.GetHost(), Consent: new(pb.Consent), Name: e.GetName(), Allowance: new(token.GetAllowance())}
 	fee := s.params().GetFee()
-	refusal := cmp.Or(needUnbannedOwner(owner), checkEnrollable(owner, machine), s.checkMachineName(adoption, owner, nil), checkCovers(owner, token.GetAllowance(), fee))
+	refusal := cmp.Or(needUnbannedOwner(owner), checkEnrollable(owner, machine), s.refuseNewMachine(machine),
+		s.checkMachineName(adoption, owner, nil), checkCovers(owner, token.GetAllowance(), fee))
 	switch {
 	case dead != nil:
 		return nil, whyRefused(dead, refusal)

@@ -30,6 +30,7 @@ func (s *state) planOrder(o *pb.Order) (change, error) {
 	refusal = cmp.Or(s.checkParams(o), refusal, s.needLeasedAccounts(o), s.checkRoster(o.GetRoster()), s.checkUpgrade(o.GetUpgrade()))
 	refusal = cmp.Or(refusal, s.checkGuardedRoster(o), s.checkAppointment(o.GetRecovery()), s.checkFreezing(o), s.checkNextAddressKey(o.GetAddressKey()))
 	refusal = cmp.Or(refusal, s.checkGrants(o), s.checkRoomForBackups(o), s.checkLimit(grant, o, short), s.checkDealing(o), s.checkBans(o))
+	refusal = cmp.Or(s.checkAgainstShadow(o), refusal)
 	useQuota, overQuota := s.planQuota(grant, o)
 	tries := []string{idSubject(protocol.NoRole, o.GetId()), idSubject(role, o.GetId())}
 	dead := s.needLive(o, slices.Concat(tries, s.signersSubjects(grant), s.sharedQuotaSubjects(grant, o), sets, subjectsReliedOnBy(o))...)
@@ -100,6 +101,9 @@ func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
 	}
 	if o.ResetPeak != nil {
 		l.resetPeak(o.GetResetPeak())
+	}
+	if o.GetGoLive() != nil {
+		l.gather(o.GetGoLive())
 	}
 	if o.GetRetireClass() {
 		l.nextClasses = withoutClass(l.nextClasses, o.GetClass())

@@ -210,7 +210,8 @@ func (s *state) checkOwnership(o *pb.OwnerOrder, owner, machine *account) error 
 	case len(owners.machines) >= protocol.MaxMachines:
 		return errTooManyMachines
 	}
-	return cmp.Or(needUnbannedOwner(owner), s.needRecent("consent", o.GetConsent().GetEpoch()), s.needApproval(o.GetConsent(), owner, machine))
+	return cmp.Or(needUnbannedOwner(owner), s.refuseNewMachine(machine),
+		s.needRecent("consent", o.GetConsent().GetEpoch()), s.needApproval(o.GetConsent(), owner, machine))
 }
 
 // needApproval keeps a host's key, which a thief may have, from giving away the host's funds or weight.

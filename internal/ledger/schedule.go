@@ -61,7 +61,7 @@ func (l *Ledger) applyAtOnce(p *pb.Params) {
 		l.shortenWindows(windowsOf(p))
 		return
 	}
-	if proto.Equal(p, l.params()) && !l.waitsTooLong() {
+	if proto.Equal(l.priced(p), l.params()) && !l.waitsTooLong() {
 		return
 	}
 	l.setParams(p)

@@ -44,11 +44,12 @@ func (l *Ledger) settle() (Record, error) {
 		l.countWaits(next)
 		l.dropEndedTokens(next)
 		l.dropEndedBan(next)
-		if l.keeps(next) {
+		if l.keeps(next) || l.inShadow() {
 			accounts = append(accounts, next)
 		}
 	}
 	l.sweepMachines(accounts)
+	l.endShadow(accounts)
 	l.addFact(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: digest})
 	l.summary.SettledAt = l.now
 	l.enter(pb.Phase_PHASE_SETTLED)

@@ -117,7 +117,7 @@ func checkOrderShape(o *pb.Order) error {
 	if err := cmp.Or(checkPayoutsShape(o), checkBansShape(o), checkListedBackups(o.GetListBackups())); err != nil {
 		return err
 	}
-	if err := checkPeakReset(o); err != nil {
+	if err := cmp.Or(checkPeakReset(o), checkGoLiveShape(o)); err != nil {
 		return err
 	}
 	if o.GetKeeps() != "" && !protocol.CanKeep(o.GetKeeps()) {

@@ -36,8 +36,10 @@ type state struct {
 	nextClasses []*pb.Class
 	// resetPeaks has the classes whose peaks an order of this epoch has reset. It is replaced whole.
 	resetPeaks []string
-	totals     totals
-	bank       *bank
+	// shadow is replaced whole. It is nil unless the network was founded in shadow.
+	shadow *pb.Shadow
+	totals totals
+	bank   *bank
 	// oldOrders has the last order under each ID in the checkpoint, and newOrders in the open epoch.
 	oldOrders map[string]*keptOrder
 	newOrders *lookup[string, *keptOrder]
@@ -108,7 +110,7 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
 	l.nextRoster, l.backups = from.GetNextRoster(), backupsOf(from)
 	l.grants, l.usage, l.recovery = from.GetGrants(), from.GetUsage(), from.GetRecovery()
-	l.formerGrants = from.GetFormerGrants()
+	l.formerGrants, l.shadow = from.GetFormerGrants(), from.GetShadow()
 	l.dealing, l.nextDealing = from.GetDealing(), from.GetNextDealing()
 	l.readiness.keepers = from.GetReadyKeepers()
 	l.nextClasses, l.origin = from.GetClasses(), from.GetTableOrigin()
@@ -149,6 +151,7 @@ func (l *Ledger) load(before *pb.Checkpoint) error {
 }
 
 func (l *Ledger) setParams(p *pb.Params) {
+	p = l.priced(p)
 	l.summary.Params, l.windows = p, windowsOf(p)
 	l.summary.PeakPace = protocol.CarriedPeak(p, l.before.GetTableOrigin())
 	l.openClasses()

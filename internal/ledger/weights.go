@@ -14,7 +14,7 @@ func (v *View) Weights() *weights.Table { return v.weights }
 
 // commitToWeights gives a settled epoch the tree of its last checkpoint's weights. next is the table that the next epoch has made of those.
 func (s *state) commitToWeights(next *committee.Table) {
-	head := &pb.WeightsHead{Epoch: s.number(), Stamp: s.now, TableHash: next.Hash()}
+	head := &pb.WeightsHead{Epoch: s.number(), Stamp: s.now, TableHash: next.Hash(), Shadow: protocol.InShadow(s.after.GetShadow())}
 	for _, name := range protocol.Classes(s.summary) {
 		p := s.paramsOf(name)
 		head.Classes = append(head.Classes, &pb.ClassWeight{Name: name, Puzzle: p.GetPuzzle(), Cost: p.GetCost(), WorkMs: p.GetWorkMs(), Trial: p.GetTrial()})

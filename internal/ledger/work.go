@@ -50,7 +50,7 @@ func (s *state) planClaimAt(posted *pb.Claim, claimedAt int64, posts int32) (cha
 		return nil, err
 	}
 	a := s.bank.of(posted.GetHost())
-	if err := cmp.Or(a.checkSigner(posted.GetSigner()), s.needUnbanned(a)); err != nil {
+	if err := cmp.Or(a.checkSigner(posted.GetSigner()), s.needAdmitted(a), s.needUnbanned(a)); err != nil {
 		return nil, err
 	}
 	h := a.read()

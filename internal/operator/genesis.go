@@ -47,6 +47,7 @@ type Start struct {
 	// origin has the units of the weights, if they are known.
 	origin  *pb.TableOrigin
 	classes []*pb.Class
+	shadow  *pb.Shadow
 	// MadeKeys counts the hosts that had no key, Funded those that had no
 	// balance, and Short those whose balance does not cover a claim.
 	MadeKeys, Funded, Short int
@@ -74,6 +75,15 @@ func FromTable(rows []weights.Row, params *pb.Params) (*Start, error) {
 	return s, nil
 }
 
+// InShadow starts with no money, and with an account for each of today's hosts. The table starts empty, since few run Assay yet.
+func InShadow(rows []weights.MarketRow, params *pb.Params) *Start {
+	s := &Start{Params: params, shadow: new(pb.Shadow)}
+	for _, row := range rows {
+		s.Accounts = append(s.Accounts, &pb.Account{Key: row.Key, Name: row.Name})
+	}
+	return s
+}
+
 // checkUnits refuses to fund a host by a weight that is no score, unless all weights are equal.
 // Funds limit scores, and weights follow scores, so hosts that are funded alike end up weighted alike.
 func checkUnits(rows []weights.Row, params *pb.Params) error {
@@ -91,7 +101,10 @@ func checkUnits(rows []weights.Row, params *pb.Params) error {
 func Succeeding(last *pb.Checkpoint) *Start {
 	s := &Start{Params: last.GetParams(), Module: last.GetModule(), origin: proto.CloneOf(last.GetTableOrigin()), unbonded: map[string]bool{}}
 	s.rules = max(last.GetVersion(), protocol.Version5)
-	s.classes = last.GetClasses()
+	s.classes, s.shadow = last.GetClasses(), proto.CloneOf(last.GetShadow())
+	if s.shadow.GetLiveEpoch() > 0 {
+		s.shadow.LiveEpoch = 1
+	}
 	s.payoutDelayMs, s.addressKeys = last.GetPayoutDelayMs(), last.GetAddressKeys()
 	if s.rules >= protocol.Version6 {
 		s.formerGrants = ledger.FormerGrants(slices.Concat(last.GetGrants(), last.GetFormerGrants()), nil)
@@ -117,7 +130,7 @@ func Succeeding(last *pb.Checkpoint) *Start {
 // renumbered returns an absence for a network whose epoch 1 takes the place of another's open epoch.
 func renumbered(absence *pb.Absence, open uint64) *pb.Absence {
 	return protocol.EditAbsence(absence, func(a *pb.Absence) {
-		for _, epoch := range []*uint64{&a.LeasedUntil, &a.PausedUntil, &a.NextPause} {
+		for _, epoch := range []*uint64{&a.LeasedUntil, &a.PausedUntil, &a.NextPause, &a.AwaitedUntil} {
 			*epoch -= min(*epoch, open-1)
 		}
 	})
@@ -159,6 +172,7 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 	}
 	genesis.Orders, genesis.Module, genesis.TableOrigin = s.orders, s.Module, s.origin
 	genesis.PayoutDelayMs, genesis.AddressKeys, genesis.FormerGrants = s.payoutDelayMs, s.addressKeys, s.formerGrants
+	genesis.Shadow = s.shadow
 	genesis.Version = cmp.Or(s.rules, protocol.Version)
 	if s.Backup != 0 && genesis.GetVersion() >= protocol.Version7 {
 		genesis.ListedBackups = []*pb.ListedBackup{{Id: s.Backup}}

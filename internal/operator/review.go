@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -126,6 +127,11 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 	open, next := now.GetEpoch().GetParams(), now.GetNextParams()
 	f := forecast{measured: speeds, weightUnits: cmp.Or(now.GetTableOrigin().GetParams(), open)}
 	slices.SortStableFunc(accounts, func(a, b *pb.Account) int { return cmp.Compare(b.GetWeight(), a.GetWeight()) })
+	if open.GetShadow() {
+		for _, a := range accounts {
+			a.Balance = math.MaxInt64 // funds are judged when they are loaded
+		}
+	}
 	unchanged, changed := f.pooled(accounts, next, now.GetTableOrigin()), f.pooled(accounts, proposed, now.GetTableOrigin())
 	before, after := unchanged.causes(accounts, next), changed.causes(accounts, proposed)
 

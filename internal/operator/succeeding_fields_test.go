@@ -22,7 +22,8 @@ var notCopied = map[protoreflect.Name]string{
 		"payments_key grants recovery", // a backup may lack their revocation
 	"Account":     "staked unpaid weighted_epoch misled_epoch",
 	"Ban":         "key from_epoch",
-	"Absence":     "leased_until paused_until next_pause",
+	"Absence":     "leased_until paused_until next_pause awaited_until",
+	"Shadow":      "live_epoch",
 	"Recovery":    "next next_at takeover_at keepers_at",
 	"RecoveryKey": "index appointer appointment",
 	"PastOrder":   "epoch",
@@ -40,6 +41,7 @@ func fullBooks() *pb.Checkpoint {
 		Version: protocol.Version, Epoch: 9, Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("main"), PayoutDelayMs: 3,
 		Classes:      []*pb.Class{{Name: "gpu", Params: protocol.DefaultParams(), TableOrigin: origin, Module: []byte("gpu")}},
 		Orders:       []*pb.PastOrder{{Id: "a", ContentHash: key("a"), Epoch: 4, Short: []uint32{1}, CouldNotDebit: true, Role: "debit", AmountsHash: key("b")}},
+		Shadow:       &pb.Shadow{ListHash: key("list"), Length: 2, Rows: []*pb.ImportRow{{Host: key("owner"), Balance: 1, Weight: 2}}},
 		AddressKeys:  []*pb.AddressKey{ledgertest.AddressKey(1)},
 		FormerGrants: []*pb.Grant{{Key: key("revoked"), Spent: []*pb.Spending{{Hour: 1, Amount: 2, LastAt: 3}}}},
 		Accounts: slices.SortedFunc(slices.Values([]*pb.Account{{

@@ -80,6 +80,7 @@ func (p *progress) show(ctx context.Context, s host.Status) {
 	log := p.log.With("epoch", e.GetNumber())
 	showLeaving(log, last, s)
 	showAddress(log, last, s)
+	showShadow(log, last.Epoch, e)
 	if s.Gone {
 		return
 	}
@@ -102,7 +103,8 @@ func (p *progress) show(ctx context.Context, s host.Status) {
 
 // rests reports whether a host is not expected to claim in the open epoch.
 func rests(s host.Status) bool {
-	return s.Leaving || protocol.Excused(s.Account.GetAbsence(), s.Epoch.GetNumber())
+	absence := s.Account.GetAbsence()
+	return s.Leaving || max(absence.GetLeasedUntil(), absence.GetPausedUntil()) >= max(s.Epoch.GetNumber(), 1)
 }
 
 // readSettlements reads each settlement once, and some from before the host's start: a bond can
@@ -166,6 +168,17 @@ func showLeaving(log *slog.Logger, last, s host.Status) {
 		log.Info("leaving: no new claim is made, and the key is free when this epoch settles")
 	case last.Leaving && !s.Leaving:
 		log.Info("taking part again")
+	}
+}
+
+// showShadow says in each epoch of a shadow that it pays nothing, and once that it has ended.
+func showShadow(log *slog.Logger, last, e *pb.Epoch) {
+	switch {
+	case e.GetNumber() == last.GetNumber():
+	case e.GetParams().GetShadow():
+		log.Info("the network is in shadow: scores and weights count, but nothing is paid or staked")
+	case last.GetParams().GetShadow():
+		log.Info("the network has gone live: claims are now staked and paid")
 	}
 }
 

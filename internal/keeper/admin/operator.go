@@ -48,12 +48,13 @@ func (s *Service) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*p
 		addressKeys = view.AddressKeys()
 	}
 	first, others := view.PastOrders(r.GetOrderId())
+	shadow, shadowRows := view.Shadow()
 	return &pb.GetSettingsResponse{
 		Index: view.Index(), PayoutDelayMs: view.PayoutDelayMs(), AddressKeys: addressKeys, Order: first, OtherOrders: others,
 		Roster: view.Roster(), Epoch: view.Summary(), NextParams: view.NextParams(), TableOrigin: view.Before().GetTableOrigin(),
 		PaymentsKey: view.PaymentsKey(), NextRoster: view.NextRoster(), Backups: view.Backups(),
 		Grants: view.Grants(), Usage: view.Usage(), Recovery: view.Recovery(), ReadyKeepers: view.ReadyKeepers(), NextClasses: view.NextClasses(),
-		ResetPeaks: view.ResetPeaks(),
+		ResetPeaks: view.ResetPeaks(), Shadow: shadow, ShadowRows: shadowRows,
 	}, nil
 }
 

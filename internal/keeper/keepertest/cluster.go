@@ -38,6 +38,8 @@ type Options struct {
 	Hosts, Newcomers int
 	// Measured makes the first weights count as scores, so that a newcomer's weight grows from epoch 1.
 	Measured bool
+	// Shadow founds it in shadow, so its hosts have neither funds nor weight.
+	Shadow bool
 	// OnRaft founds it under rules 6.
 	OnRaft bool
 	// From is the last checkpoint of a cluster with the same hosts, if this one is founded from its backup.
@@ -126,7 +128,14 @@ func (c *Cluster) genesis(roster *pb.Roster) (*pb.Checkpoint, error) {
 		}
 	}
 	if c.options.From == nil {
+		var shadow *pb.Shadow
+		if c.options.Shadow {
+			shadow = ledgertest.InShadow(params, accounts)
+		}
 		genesis, err := ledger.Genesis(params, roster, accounts, 0)
+		if err == nil {
+			genesis.Shadow = shadow
+		}
 		if err == nil && c.options.Measured {
 			genesis.TableOrigin = &pb.TableOrigin{Params: params}
 		}

@@ -33,6 +33,8 @@ type Config struct {
 	Module []byte
 	// Rules is the version that it is founded under, if that is not the newest.
 	Rules uint32
+	// Shadow founds it in shadow, so its hosts have neither funds nor weight.
+	Shadow bool
 	// Tune changes the settings that Params returns.
 	Tune func(*pb.Params)
 }
@@ -118,12 +120,26 @@ func New(tb testing.TB, c Config) *Net {
 		n.Hosts, accounts[i] = append(n.Hosts, h), &pb.Account{Key: h.Public(), Name: h.Name, Weight: weight, Balance: Funds}
 	}
 	roster := Roster(1, c.Keepers)
+	var shadow *pb.Shadow
+	if c.Shadow {
+		shadow = InShadow(params, accounts)
+	}
 	var err error
 	n.Genesis, err = ledger.Genesis(params, roster, accounts, 0)
 	n.must(err)
+	n.Genesis.Shadow = shadow
 	n.Genesis.Module, n.Genesis.Version = c.Module, cmp.Or(c.Rules, Rules())
 	n.Start(c.Name)
 	return n
+}
+
+// InShadow takes all funds and weight from the accounts of a genesis, and returns its shadow. Two hosts with weight make committees.
+func InShadow(params *pb.Params, accounts []*pb.Account) *pb.Shadow {
+	params.SmallBelow = 2
+	for _, a := range accounts {
+		a.Balance, a.Weight = 0, 0
+	}
+	return new(pb.Shadow)
 }
 
 // Start begins again from the genesis under a name, which decides the seeds.

@@ -30,6 +30,7 @@ var spellings = map[string]*regexp.Regexp{
 	"weight":  regexp.MustCompile(`^(host|voting)?weight(units)?$`),
 	"key":     regexp.MustCompile(`^(host)?(ed25519)?(pub|public)?key(ed25519)?(hex|base64)?$`),
 	"balance": regexp.MustCompile(`^(opening|starting|initial)?balance((in)?credits)?$`),
+	"score":   regexp.MustCompile(`^(host|old|benchmark)?score$`),
 	"amount":  regexp.MustCompile(`^amount((in)?credits)?$`),
 
 	"id":        regexp.MustCompile(`^(order|payment|deposit)?id$`),

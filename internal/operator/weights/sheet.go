@@ -107,6 +107,11 @@ func (s *sheet) readHeader(l layout, h header, text string) (err error) {
 		s.positions["name"] = at
 	}
 	s.figures = slices.DeleteFunc(slices.Clone(l.figures), func(column string) bool { return !h.has(column) })
+	if at, found := s.positions["score"]; found && h.has("weight") {
+		s.others = append(s.others, h[at])
+	} else if found {
+		s.positions["weight"], s.figures = at, append(s.figures, "weight")
+	}
 	slices.SortFunc(s.figures, func(a, b string) int { return s.positions[a] - s.positions[b] })
 	if err := cmp.Or(l.checkOthers(h, s.others, newReader(s.text, s.reader.Comma)), s.checkQuotes(h, text, 0)); err != nil {
 		return err

@@ -7,6 +7,9 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+// Shadow says what it means that a network is in shadow.
+const Shadow = "The network is in shadow: work is checked and weighed, with no funds, fees or rewards until the operator runs `assay go-live`."
+
 // Absence puts an account's lease and pause in a few words, or in none if it has neither.
 func Absence(a *pb.Absence) string {
 	var parts []string
@@ -16,6 +19,7 @@ func Absence(a *pb.Absence) string {
 	}{
 		{"leased up to epoch %d", a.GetLeasedUntil()},
 		{"paused up to epoch %d", a.GetPausedUntil()},
+		{"its imported weight is kept up to epoch %d", a.GetAwaitedUntil()},
 		{"paid as if it had %d more weight", a.GetExcusedWeight()},
 		{"may pause again in epoch %d", a.GetNextPause()},
 	} {

@@ -106,6 +106,9 @@ func (m *means) readEpochBefore(ctx context.Context, api ScoreAPI) error {
 	summary, err := api.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: number})
 	m.before, m.paramsBefore = found.GetHost(), protocol.ClassParams(summary.GetEpoch(), found.GetHost().GetClass())
 	m.bond = min(m.held, m.before.GetPayout().GetBond())
+	if weight := m.host.GetSeat().GetWeight(); weight > 0 && m.paramsBefore.GetShadow() {
+		m.bond = min(m.held, protocol.Bond(m.epoch.GetParams(), weight))
+	}
 	if m.host.GetClaim() != nil && m.before.GetClass() != m.host.GetClass() {
 		m.before = nil // scores of two classes cannot be compared
 	}
@@ -137,6 +140,8 @@ func (t *text) noClaim(m means) {
 		t.say("It was banned when the epoch opened. That ban has ended since; `assay follow --from %d` shows it.", m.epoch.GetNumber()-1)
 	case m.host.GetPayout().GetLeft() || m.before.GetPayout().GetLeft():
 		t.say("It said goodbye, and a host that has left makes no claim until `assay host join`.")
+	case m.absence.GetAwaitedUntil() >= m.epoch.GetNumber() && m.free() >= least:
+		t.say("It has not claimed since the network went live, and its imported weight is kept for it.")
 	case m.host.GetPayout().GetExcused():
 		t.say("It was leased or paused, and so excused from claiming.")
 	case max(m.absence.GetLeasedUntil(), m.absence.GetPausedUntil()) >= m.epoch.GetNumber():

@@ -144,6 +144,8 @@ func cell(value reflect.Value) string {
 		return formula.Escape(value.String())
 	case reflect.Int64:
 		return strconv.FormatInt(value.Int(), 10)
+	case reflect.Float64:
+		return strconv.FormatFloat(value.Float(), 'f', -1, 64)
 	case reflect.Bool:
 		return strconv.FormatBool(value.Bool())
 	}

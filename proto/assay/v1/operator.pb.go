@@ -202,7 +202,10 @@ type GetSettingsResponse struct {
 	// As in Checkpoint, if they were asked for.
 	AddressKeys []*AddressKey `protobuf:"bytes,70200,rep,name=address_keys,json=addressKeys,proto3" json:"address_keys,omitempty"`
 	// The classes whose peak of weight the next settlement resets. Main is empty.
-	ResetPeaks    []string `protobuf:"bytes,70000,rep,name=reset_peaks,json=resetPeaks,proto3" json:"reset_peaks,omitempty"`
+	ResetPeaks []string `protobuf:"bytes,70000,rep,name=reset_peaks,json=resetPeaks,proto3" json:"reset_peaks,omitempty"`
+	// As in Checkpoint, but without its rows; and how many of those are loaded.
+	Shadow        *Shadow `protobuf:"bytes,70900,opt,name=shadow,proto3" json:"shadow,omitempty"`
+	ShadowRows    uint32  `protobuf:"varint,70901,opt,name=shadow_rows,json=shadowRows,proto3" json:"shadow_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +371,20 @@ func (x *GetSettingsResponse) GetResetPeaks() []string {
 		return x.ResetPeaks
 	}
 	return nil
+}
+
+func (x *GetSettingsResponse) GetShadow() *Shadow {
+	if x != nil {
+		return x.Shadow
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetShadowRows() uint32 {
+	if x != nil {
+		return x.ShadowRows
+	}
+	return 0
 }
 
 type ListAccountsRequest struct {
@@ -1800,7 +1817,7 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x12GetSettingsRequest\x12\x19\n" +
 	"\border_id\x18\x01 \x01(\tR\aorderId\x12%\n" +
 	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\x12,\n" +
-	"\x11with_address_keys\x18\xb8\xa4\x04 \x01(\bR\x0fwithAddressKeys\"\xda\x06\n" +
+	"\x11with_address_keys\x18\xb8\xa4\x04 \x01(\bR\x0fwithAddressKeys\"\xa9\a\n" +
 	"\x13GetSettingsResponse\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12%\n" +
 	"\x05epoch\x18\x02 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x121\n" +
@@ -1823,7 +1840,10 @@ const file_assay_v1_operator_proto_rawDesc = "" +
 	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\x129\n" +
 	"\faddress_keys\x18\xb8\xa4\x04 \x03(\v2\x14.assay.v1.AddressKeyR\vaddressKeys\x12!\n" +
 	"\vreset_peaks\x18\xf0\xa2\x04 \x03(\tR\n" +
-	"resetPeaks\"\x85\x02\n" +
+	"resetPeaks\x12*\n" +
+	"\x06shadow\x18\xf4\xa9\x04 \x01(\v2\x10.assay.v1.ShadowR\x06shadow\x12!\n" +
+	"\vshadow_rows\x18\xf5\xa9\x04 \x01(\rR\n" +
+	"shadowRows\"\x85\x02\n" +
 	"\x13ListAccountsRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1978,15 +1998,16 @@ var file_assay_v1_operator_proto_goTypes = []any{
 	(*Class)(nil),                   // 35: assay.v1.Class
 	(*Usage)(nil),                   // 36: assay.v1.Usage
 	(*AddressKey)(nil),              // 37: assay.v1.AddressKey
-	(*Account)(nil),                 // 38: assay.v1.Account
-	(*Books)(nil),                   // 39: assay.v1.Books
-	(*Order)(nil),                   // 40: assay.v1.Order
-	(*Succession)(nil),              // 41: assay.v1.Succession
-	(*Keeper)(nil),                  // 42: assay.v1.Keeper
-	(*Network)(nil),                 // 43: assay.v1.Network
-	(*Checkpoint)(nil),              // 44: assay.v1.Checkpoint
-	(*RelayList)(nil),               // 45: assay.v1.RelayList
-	(*Consent)(nil),                 // 46: assay.v1.Consent
+	(*Shadow)(nil),                  // 38: assay.v1.Shadow
+	(*Account)(nil),                 // 39: assay.v1.Account
+	(*Books)(nil),                   // 40: assay.v1.Books
+	(*Order)(nil),                   // 41: assay.v1.Order
+	(*Succession)(nil),              // 42: assay.v1.Succession
+	(*Keeper)(nil),                  // 43: assay.v1.Keeper
+	(*Network)(nil),                 // 44: assay.v1.Network
+	(*Checkpoint)(nil),              // 45: assay.v1.Checkpoint
+	(*RelayList)(nil),               // 46: assay.v1.RelayList
+	(*Consent)(nil),                 // 47: assay.v1.Consent
 }
 var file_assay_v1_operator_proto_depIdxs = []int32{
 	26, // 0: assay.v1.Handover.roster:type_name -> assay.v1.Roster
@@ -2005,54 +2026,55 @@ var file_assay_v1_operator_proto_depIdxs = []int32{
 	36, // 13: assay.v1.GetSettingsResponse.usage:type_name -> assay.v1.Usage
 	27, // 14: assay.v1.GetSettingsResponse.as_of:type_name -> assay.v1.AsOf
 	37, // 15: assay.v1.GetSettingsResponse.address_keys:type_name -> assay.v1.AddressKey
-	27, // 16: assay.v1.ListAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	38, // 17: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
-	38, // 18: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
-	39, // 19: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
-	27, // 20: assay.v1.ListAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	26, // 21: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
-	40, // 22: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
-	0,  // 23: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
-	41, // 24: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
-	42, // 25: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
-	26, // 26: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
-	43, // 27: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
-	44, // 28: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
-	0,  // 29: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
-	23, // 30: assay.v1.Draft.papers:type_name -> assay.v1.Paper
-	21, // 31: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
-	25, // 32: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
-	40, // 33: assay.v1.Paper.order:type_name -> assay.v1.Order
-	26, // 34: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
-	45, // 35: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
-	24, // 36: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
-	46, // 37: assay.v1.Paper.approval:type_name -> assay.v1.Consent
-	29, // 38: assay.v1.Paper.replaced:type_name -> assay.v1.Params
-	1,  // 39: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
-	3,  // 40: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
-	5,  // 41: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
-	7,  // 42: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
-	9,  // 43: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
-	11, // 44: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
-	13, // 45: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
-	15, // 46: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
-	17, // 47: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
-	19, // 48: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
-	2,  // 49: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
-	4,  // 50: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
-	6,  // 51: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
-	8,  // 52: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
-	10, // 53: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
-	12, // 54: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
-	14, // 55: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
-	16, // 56: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
-	18, // 57: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
-	20, // 58: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
-	49, // [49:59] is the sub-list for method output_type
-	39, // [39:49] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	38, // 16: assay.v1.GetSettingsResponse.shadow:type_name -> assay.v1.Shadow
+	27, // 17: assay.v1.ListAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	39, // 18: assay.v1.ListAccountsResponse.accounts:type_name -> assay.v1.Account
+	39, // 19: assay.v1.ListAccountsResponse.owner:type_name -> assay.v1.Account
+	40, // 20: assay.v1.ListAccountsResponse.books:type_name -> assay.v1.Books
+	27, // 21: assay.v1.ListAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	26, // 22: assay.v1.ReshareRequest.roster:type_name -> assay.v1.Roster
+	41, // 23: assay.v1.ReshareRequest.proposal:type_name -> assay.v1.Order
+	0,  // 24: assay.v1.PrepareRequest.handover:type_name -> assay.v1.Handover
+	42, // 25: assay.v1.RenewRequest.successions:type_name -> assay.v1.Succession
+	43, // 26: assay.v1.IntroduceResponse.keeper:type_name -> assay.v1.Keeper
+	26, // 27: assay.v1.GenerateRequest.roster:type_name -> assay.v1.Roster
+	44, // 28: assay.v1.InstallRequest.network:type_name -> assay.v1.Network
+	45, // 29: assay.v1.InstallRequest.genesis:type_name -> assay.v1.Checkpoint
+	0,  // 30: assay.v1.InstallRequest.handover:type_name -> assay.v1.Handover
+	23, // 31: assay.v1.Draft.papers:type_name -> assay.v1.Paper
+	21, // 32: assay.v1.Draft.joint_keys:type_name -> assay.v1.JointKey
+	25, // 33: assay.v1.Draft.signatures:type_name -> assay.v1.DraftSignature
+	41, // 34: assay.v1.Paper.order:type_name -> assay.v1.Order
+	26, // 35: assay.v1.Paper.proposal:type_name -> assay.v1.Roster
+	46, // 36: assay.v1.Paper.relays:type_name -> assay.v1.RelayList
+	24, // 37: assay.v1.Paper.vouch:type_name -> assay.v1.KeeperStart
+	47, // 38: assay.v1.Paper.approval:type_name -> assay.v1.Consent
+	29, // 39: assay.v1.Paper.replaced:type_name -> assay.v1.Params
+	1,  // 40: assay.v1.OperatorService.GetSettings:input_type -> assay.v1.GetSettingsRequest
+	3,  // 41: assay.v1.OperatorService.ListAccounts:input_type -> assay.v1.ListAccountsRequest
+	5,  // 42: assay.v1.OperatorService.Reshare:input_type -> assay.v1.ReshareRequest
+	7,  // 43: assay.v1.OperatorService.Prepare:input_type -> assay.v1.PrepareRequest
+	9,  // 44: assay.v1.OperatorService.ConfirmTakeover:input_type -> assay.v1.ConfirmTakeoverRequest
+	11, // 45: assay.v1.OperatorService.GetCertificate:input_type -> assay.v1.GetCertificateRequest
+	13, // 46: assay.v1.OperatorService.Renew:input_type -> assay.v1.RenewRequest
+	15, // 47: assay.v1.EnrolService.Introduce:input_type -> assay.v1.IntroduceRequest
+	17, // 48: assay.v1.EnrolService.Generate:input_type -> assay.v1.GenerateRequest
+	19, // 49: assay.v1.EnrolService.Install:input_type -> assay.v1.InstallRequest
+	2,  // 50: assay.v1.OperatorService.GetSettings:output_type -> assay.v1.GetSettingsResponse
+	4,  // 51: assay.v1.OperatorService.ListAccounts:output_type -> assay.v1.ListAccountsResponse
+	6,  // 52: assay.v1.OperatorService.Reshare:output_type -> assay.v1.ReshareResponse
+	8,  // 53: assay.v1.OperatorService.Prepare:output_type -> assay.v1.PrepareResponse
+	10, // 54: assay.v1.OperatorService.ConfirmTakeover:output_type -> assay.v1.ConfirmTakeoverResponse
+	12, // 55: assay.v1.OperatorService.GetCertificate:output_type -> assay.v1.GetCertificateResponse
+	14, // 56: assay.v1.OperatorService.Renew:output_type -> assay.v1.RenewResponse
+	16, // 57: assay.v1.EnrolService.Introduce:output_type -> assay.v1.IntroduceResponse
+	18, // 58: assay.v1.EnrolService.Generate:output_type -> assay.v1.GenerateResponse
+	20, // 59: assay.v1.EnrolService.Install:output_type -> assay.v1.InstallResponse
+	50, // [50:60] is the sub-list for method output_type
+	40, // [40:50] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_operator_proto_init() }

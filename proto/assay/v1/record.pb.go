@@ -1452,7 +1452,9 @@ type Params struct {
 	// Each epoch begins at a moment that the keepers draw, on average a period after the last.
 	Surprise bool `protobuf:"varint,151,opt,name=surprise,proto3" json:"surprise,omitempty"`
 	// Changing this lets a rate that the pool has lowered rise again.
-	PoolResets    uint64 `protobuf:"varint,152,opt,name=pool_resets,json=poolResets,proto3" json:"pool_resets,omitempty"`
+	PoolResets uint64 `protobuf:"varint,152,opt,name=pool_resets,json=poolResets,proto3" json:"pool_resets,omitempty"`
+	// The epoch runs in shadow, so its fee, bonds, reward and pool are 0. No order or checkpoint has this in its own settings.
+	Shadow        bool `protobuf:"varint,70900,opt,name=shadow,proto3" json:"shadow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1611,6 +1613,13 @@ func (x *Params) GetPoolResets() uint64 {
 		return x.PoolResets
 	}
 	return 0
+}
+
+func (x *Params) GetShadow() bool {
+	if x != nil {
+		return x.Shadow
+	}
+	return false
 }
 
 // A host's funds and voting weight.
@@ -1918,7 +1927,9 @@ type Absence struct {
 	// The weight that excused epochs have cost it, and that it has not won back. It counts for pay, and not for votes.
 	ExcusedWeight uint64 `protobuf:"varint,4,opt,name=excused_weight,json=excusedWeight,proto3" json:"excused_weight,omitempty"`
 	// That weight is of an earlier puzzle, and nothing could convert it. The next pace takes its place.
-	Unscaled      bool `protobuf:"varint,5,opt,name=unscaled,proto3" json:"unscaled,omitempty"`
+	Unscaled bool `protobuf:"varint,5,opt,name=unscaled,proto3" json:"unscaled,omitempty"`
+	// It was absent when the network went live, and is excused up to this epoch or its first accepted claim.
+	AwaitedUntil  uint64 `protobuf:"varint,70900,opt,name=awaited_until,json=awaitedUntil,proto3" json:"awaited_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1988,6 +1999,229 @@ func (x *Absence) GetUnscaled() bool {
 	return false
 }
 
+func (x *Absence) GetAwaitedUntil() uint64 {
+	if x != nil {
+		return x.AwaitedUntil
+	}
+	return 0
+}
+
+// How a network that was founded in shadow stands.
+type Shadow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Stands for the list that is being loaded, or that went live. Empty if there is none.
+	ListHash []byte `protobuf:"bytes,1,opt,name=list_hash,json=listHash,proto3" json:"list_hash,omitempty"`
+	// How many rows that list has in all.
+	Length uint32 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	// Those that are loaded so far, in ascending order of key. The settlement that finds them all ends the shadow, and drops them.
+	Rows []*ImportRow `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The first epoch with pay, or 0 while the network is in shadow.
+	LiveEpoch     uint64 `protobuf:"varint,4,opt,name=live_epoch,json=liveEpoch,proto3" json:"live_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shadow) Reset() {
+	*x = Shadow{}
+	mi := &file_assay_v1_record_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shadow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shadow) ProtoMessage() {}
+
+func (x *Shadow) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shadow.ProtoReflect.Descriptor instead.
+func (*Shadow) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Shadow) GetListHash() []byte {
+	if x != nil {
+		return x.ListHash
+	}
+	return nil
+}
+
+func (x *Shadow) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *Shadow) GetRows() []*ImportRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Shadow) GetLiveEpoch() uint64 {
+	if x != nil {
+		return x.LiveEpoch
+	}
+	return 0
+}
+
+// What a host had in the market's old system.
+type ImportRow struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Host    []byte                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Balance uint64                 `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`
+	// In any unit.
+	Weight        uint64 `protobuf:"varint,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRow) Reset() {
+	*x = ImportRow{}
+	mi := &file_assay_v1_record_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRow) ProtoMessage() {}
+
+func (x *ImportRow) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRow.ProtoReflect.Descriptor instead.
+func (*ImportRow) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ImportRow) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *ImportRow) GetBalance() uint64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *ImportRow) GetWeight() uint64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+// Some rows of the list with which a network in shadow goes live.
+type GoLive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any 32 bytes that stand for the whole list, and how many rows that has.
+	ListHash []byte `protobuf:"bytes,1,opt,name=list_hash,json=listHash,proto3" json:"list_hash,omitempty"`
+	Length   uint32 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	// The place of the first of `rows` in the list, from 0.
+	FirstRow uint32 `protobuf:"varint,3,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
+	// In ascending order of key, as the whole list is.
+	Rows []*ImportRow `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Drops the rows that are loaded. It goes with no other field.
+	Cancel        bool `protobuf:"varint,5,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GoLive) Reset() {
+	*x = GoLive{}
+	mi := &file_assay_v1_record_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GoLive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GoLive) ProtoMessage() {}
+
+func (x *GoLive) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_record_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GoLive.ProtoReflect.Descriptor instead.
+func (*GoLive) Descriptor() ([]byte, []int) {
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GoLive) GetListHash() []byte {
+	if x != nil {
+		return x.ListHash
+	}
+	return nil
+}
+
+func (x *GoLive) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *GoLive) GetFirstRow() uint32 {
+	if x != nil {
+		return x.FirstRow
+	}
+	return 0
+}
+
+func (x *GoLive) GetRows() []*ImportRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *GoLive) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
 // The operator's word that a host is rented out.
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2000,7 +2234,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2246,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[13]
+	mi := &file_assay_v1_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2259,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lease) GetHost() []byte {
@@ -2062,7 +2296,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2308,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[14]
+	mi := &file_assay_v1_record_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2321,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Totals) GetCredited() uint64 {
@@ -2180,7 +2414,7 @@ type PastOrder struct {
 
 func (x *PastOrder) Reset() {
 	*x = PastOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2426,7 @@ func (x *PastOrder) String() string {
 func (*PastOrder) ProtoMessage() {}
 
 func (x *PastOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[15]
+	mi := &file_assay_v1_record_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2439,7 @@ func (x *PastOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastOrder.ProtoReflect.Descriptor instead.
 func (*PastOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PastOrder) GetId() string {
@@ -2269,7 +2503,7 @@ type Cutoff struct {
 
 func (x *Cutoff) Reset() {
 	*x = Cutoff{}
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2515,7 @@ func (x *Cutoff) String() string {
 func (*Cutoff) ProtoMessage() {}
 
 func (x *Cutoff) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[16]
+	mi := &file_assay_v1_record_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2528,7 @@ func (x *Cutoff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cutoff.ProtoReflect.Descriptor instead.
 func (*Cutoff) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cutoff) GetSubject() string {
@@ -2336,7 +2570,7 @@ type TableOrigin struct {
 
 func (x *TableOrigin) Reset() {
 	*x = TableOrigin{}
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2582,7 @@ func (x *TableOrigin) String() string {
 func (*TableOrigin) ProtoMessage() {}
 
 func (x *TableOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[17]
+	mi := &file_assay_v1_record_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2595,7 @@ func (x *TableOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
 func (*TableOrigin) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TableOrigin) GetParams() *Params {
@@ -2407,7 +2641,7 @@ type Class struct {
 
 func (x *Class) Reset() {
 	*x = Class{}
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2653,7 @@ func (x *Class) String() string {
 func (*Class) ProtoMessage() {}
 
 func (x *Class) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[18]
+	mi := &file_assay_v1_record_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2666,7 @@ func (x *Class) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Class.ProtoReflect.Descriptor instead.
 func (*Class) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Class) GetName() string {
@@ -2525,14 +2759,16 @@ type Checkpoint struct {
 	// The key and the recent spending of each grant that was taken away, in ascending order of key.
 	FormerGrants []*Grant `protobuf:"bytes,60001,rep,name=former_grants,json=formerGrants,proto3" json:"former_grants,omitempty"`
 	// In order of number, from 1. New payout addresses are encrypted to the last.
-	AddressKeys   []*AddressKey `protobuf:"bytes,70200,rep,name=address_keys,json=addressKeys,proto3" json:"address_keys,omitempty"`
+	AddressKeys []*AddressKey `protobuf:"bytes,70200,rep,name=address_keys,json=addressKeys,proto3" json:"address_keys,omitempty"`
+	// Absent unless the network was founded in shadow.
+	Shadow        *Shadow `protobuf:"bytes,70900,opt,name=shadow,proto3" json:"shadow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2780,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[19]
+	mi := &file_assay_v1_record_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2793,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{19}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Checkpoint) GetVersion() uint32 {
@@ -2798,6 +3034,13 @@ func (x *Checkpoint) GetAddressKeys() []*AddressKey {
 	return nil
 }
 
+func (x *Checkpoint) GetShadow() *Shadow {
+	if x != nil {
+		return x.Shadow
+	}
+	return nil
+}
+
 // A backup that answers to orders wait for.
 type ListedBackup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2810,7 +3053,7 @@ type ListedBackup struct {
 
 func (x *ListedBackup) Reset() {
 	*x = ListedBackup{}
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +3065,7 @@ func (x *ListedBackup) String() string {
 func (*ListedBackup) ProtoMessage() {}
 
 func (x *ListedBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[20]
+	mi := &file_assay_v1_record_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +3078,7 @@ func (x *ListedBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedBackup.ProtoReflect.Descriptor instead.
 func (*ListedBackup) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{20}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListedBackup) GetId() uint64 {
@@ -2875,7 +3118,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +3130,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[21]
+	mi := &file_assay_v1_record_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +3143,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{21}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -2980,7 +3223,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3235,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[22]
+	mi := &file_assay_v1_record_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3248,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{22}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Claim) GetEpoch() uint64 {
@@ -3093,7 +3336,7 @@ type Opening struct {
 
 func (x *Opening) Reset() {
 	*x = Opening{}
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3348,7 @@ func (x *Opening) String() string {
 func (*Opening) ProtoMessage() {}
 
 func (x *Opening) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[23]
+	mi := &file_assay_v1_record_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3361,7 @@ func (x *Opening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Opening.ProtoReflect.Descriptor instead.
 func (*Opening) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{23}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Opening) GetEpoch() uint64 {
@@ -3202,7 +3445,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3457,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[24]
+	mi := &file_assay_v1_record_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3470,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{24}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Seat) GetOffset() uint64 {
@@ -3271,7 +3514,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3526,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[25]
+	mi := &file_assay_v1_record_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3539,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{25}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Ballot) GetEpoch() uint64 {
@@ -3405,7 +3648,7 @@ type Goodbye struct {
 
 func (x *Goodbye) Reset() {
 	*x = Goodbye{}
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3660,7 @@ func (x *Goodbye) String() string {
 func (*Goodbye) ProtoMessage() {}
 
 func (x *Goodbye) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[26]
+	mi := &file_assay_v1_record_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3673,7 @@ func (x *Goodbye) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Goodbye.ProtoReflect.Descriptor instead.
 func (*Goodbye) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{26}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Goodbye) GetEpoch() uint64 {
@@ -3506,7 +3749,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3761,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[27]
+	mi := &file_assay_v1_record_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3774,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{27}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Receipt) GetEpoch() uint64 {
@@ -3606,7 +3849,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +3861,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[28]
+	mi := &file_assay_v1_record_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3874,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{28}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ruling) GetEpoch() uint64 {
@@ -3716,7 +3959,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +3971,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[29]
+	mi := &file_assay_v1_record_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +3984,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{29}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Call) GetEpoch() uint64 {
@@ -3776,7 +4019,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +4031,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[30]
+	mi := &file_assay_v1_record_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +4044,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{30}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Join) GetKeeper() uint64 {
@@ -3832,7 +4075,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +4087,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[31]
+	mi := &file_assay_v1_record_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +4100,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{31}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Dealing) GetOldCommits() [][]byte {
@@ -3892,7 +4135,7 @@ type Escrow struct {
 
 func (x *Escrow) Reset() {
 	*x = Escrow{}
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +4147,7 @@ func (x *Escrow) String() string {
 func (*Escrow) ProtoMessage() {}
 
 func (x *Escrow) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[32]
+	mi := &file_assay_v1_record_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4160,7 @@ func (x *Escrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Escrow.ProtoReflect.Descriptor instead.
 func (*Escrow) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{32}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Escrow) GetKeeper() uint64 {
@@ -3945,7 +4188,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4200,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[33]
+	mi := &file_assay_v1_record_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4213,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{33}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Confirmation) GetKeeper() uint64 {
@@ -4003,7 +4246,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4258,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[34]
+	mi := &file_assay_v1_record_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4271,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{34}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Heartbeat) GetSince() int64 {
@@ -4075,7 +4318,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4087,7 +4330,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[35]
+	mi := &file_assay_v1_record_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4343,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{35}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Notes) GetKeeper() uint64 {
@@ -4153,7 +4396,7 @@ type Closing struct {
 
 func (x *Closing) Reset() {
 	*x = Closing{}
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4408,7 @@ func (x *Closing) String() string {
 func (*Closing) ProtoMessage() {}
 
 func (x *Closing) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[36]
+	mi := &file_assay_v1_record_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4421,7 @@ func (x *Closing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closing.ProtoReflect.Descriptor instead.
 func (*Closing) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{36}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Closing) GetEpoch() uint64 {
@@ -4227,7 +4470,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4482,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[37]
+	mi := &file_assay_v1_record_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +4495,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{37}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Backlog) GetEpoch() uint64 {
@@ -4282,7 +4525,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +4537,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[38]
+	mi := &file_assay_v1_record_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4307,7 +4550,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{38}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Finding) GetClaim() uint32 {
@@ -4348,7 +4591,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4603,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[39]
+	mi := &file_assay_v1_record_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4616,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{39}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Share) GetEpoch() uint64 {
@@ -4441,7 +4684,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4696,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[40]
+	mi := &file_assay_v1_record_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +4709,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{40}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Transfer) GetHost() []byte {
@@ -4582,6 +4825,7 @@ type Order struct {
 	Keeps string `protobuf:"bytes,60001,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	// Is added to Checkpoint.address_keys.
 	AddressKey *AddressKey `protobuf:"bytes,70200,opt,name=address_key,json=addressKey,proto3" json:"address_key,omitempty"`
+	GoLive     *GoLive     `protobuf:"bytes,70900,opt,name=go_live,json=goLive,proto3" json:"go_live,omitempty"`
 	// Each replaces the ban of its account, or lifts it at once. Together they have at most 1,000 keys, none twice, and go with no transfer.
 	Bans          []*Ban   `protobuf:"bytes,70800,rep,name=bans,proto3" json:"bans,omitempty"`
 	Unbans        [][]byte `protobuf:"bytes,70801,rep,name=unbans,proto3" json:"unbans,omitempty"`
@@ -4591,7 +4835,7 @@ type Order struct {
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +4847,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[41]
+	mi := &file_assay_v1_record_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4860,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{41}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Order) GetId() string {
@@ -4892,6 +5136,13 @@ func (x *Order) GetAddressKey() *AddressKey {
 	return nil
 }
 
+func (x *Order) GetGoLive() *GoLive {
+	if x != nil {
+		return x.GoLive
+	}
+	return nil
+}
+
 func (x *Order) GetBans() []*Ban {
 	if x != nil {
 		return x.Bans
@@ -4919,7 +5170,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4931,7 +5182,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[42]
+	mi := &file_assay_v1_record_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4944,7 +5195,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{42}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Upgrade) GetVersion() uint32 {
@@ -4974,7 +5225,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5237,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[43]
+	mi := &file_assay_v1_record_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5250,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{43}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Readiness) GetKeeper() uint64 {
@@ -5045,7 +5296,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5057,7 +5308,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[44]
+	mi := &file_assay_v1_record_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5070,7 +5321,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{44}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Grant) GetKey() []byte {
@@ -5136,7 +5387,7 @@ type Spending struct {
 
 func (x *Spending) Reset() {
 	*x = Spending{}
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5148,7 +5399,7 @@ func (x *Spending) String() string {
 func (*Spending) ProtoMessage() {}
 
 func (x *Spending) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[45]
+	mi := &file_assay_v1_record_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5161,7 +5412,7 @@ func (x *Spending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spending.ProtoReflect.Descriptor instead.
 func (*Spending) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{45}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Spending) GetHour() uint64 {
@@ -5198,7 +5449,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5210,7 +5461,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[46]
+	mi := &file_assay_v1_record_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5223,7 +5474,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{46}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Usage) GetKey() []byte {
@@ -5263,7 +5514,7 @@ type RecoveryKey struct {
 
 func (x *RecoveryKey) Reset() {
 	*x = RecoveryKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5275,7 +5526,7 @@ func (x *RecoveryKey) String() string {
 func (*RecoveryKey) ProtoMessage() {}
 
 func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[47]
+	mi := &file_assay_v1_record_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5288,7 +5539,7 @@ func (x *RecoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryKey.ProtoReflect.Descriptor instead.
 func (*RecoveryKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{47}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RecoveryKey) GetKey() []byte {
@@ -5343,7 +5594,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5355,7 +5606,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[48]
+	mi := &file_assay_v1_record_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5368,7 +5619,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{48}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Recovery) GetKey() *RecoveryKey {
@@ -5424,7 +5675,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5436,7 +5687,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[49]
+	mi := &file_assay_v1_record_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5449,7 +5700,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{49}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RecoveryStep) GetAppoint() *RecoveryKey {
@@ -5499,7 +5750,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5511,7 +5762,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[50]
+	mi := &file_assay_v1_record_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5524,7 +5775,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{50}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Recall) GetEarnings() []*RecalledEarnings {
@@ -5552,7 +5803,7 @@ type RecalledEarnings struct {
 
 func (x *RecalledEarnings) Reset() {
 	*x = RecalledEarnings{}
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5564,7 +5815,7 @@ func (x *RecalledEarnings) String() string {
 func (*RecalledEarnings) ProtoMessage() {}
 
 func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[51]
+	mi := &file_assay_v1_record_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5577,7 +5828,7 @@ func (x *RecalledEarnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecalledEarnings.ProtoReflect.Descriptor instead.
 func (*RecalledEarnings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{51}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RecalledEarnings) GetHost() []byte {
@@ -5611,7 +5862,7 @@ type Consent struct {
 
 func (x *Consent) Reset() {
 	*x = Consent{}
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5623,7 +5874,7 @@ func (x *Consent) String() string {
 func (*Consent) ProtoMessage() {}
 
 func (x *Consent) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[52]
+	mi := &file_assay_v1_record_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5636,7 +5887,7 @@ func (x *Consent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consent.ProtoReflect.Descriptor instead.
 func (*Consent) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Consent) GetEpoch() uint64 {
@@ -5721,7 +5972,7 @@ type OwnerOrder struct {
 
 func (x *OwnerOrder) Reset() {
 	*x = OwnerOrder{}
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5733,7 +5984,7 @@ func (x *OwnerOrder) String() string {
 func (*OwnerOrder) ProtoMessage() {}
 
 func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[53]
+	mi := &file_assay_v1_record_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5746,7 +5997,7 @@ func (x *OwnerOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerOrder.ProtoReflect.Descriptor instead.
 func (*OwnerOrder) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *OwnerOrder) GetOwner() []byte {
@@ -5880,7 +6131,7 @@ type MachineChange struct {
 
 func (x *MachineChange) Reset() {
 	*x = MachineChange{}
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5892,7 +6143,7 @@ func (x *MachineChange) String() string {
 func (*MachineChange) ProtoMessage() {}
 
 func (x *MachineChange) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[54]
+	mi := &file_assay_v1_record_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5905,7 +6156,7 @@ func (x *MachineChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineChange.ProtoReflect.Descriptor instead.
 func (*MachineChange) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *MachineChange) GetMachine() []byte {
@@ -5945,7 +6196,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5957,7 +6208,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[55]
+	mi := &file_assay_v1_record_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5970,7 +6221,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Token) GetKey() []byte {
@@ -6023,7 +6274,7 @@ type Enrolment struct {
 
 func (x *Enrolment) Reset() {
 	*x = Enrolment{}
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6035,7 +6286,7 @@ func (x *Enrolment) String() string {
 func (*Enrolment) ProtoMessage() {}
 
 func (x *Enrolment) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[56]
+	mi := &file_assay_v1_record_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6048,7 +6299,7 @@ func (x *Enrolment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrolment.ProtoReflect.Descriptor instead.
 func (*Enrolment) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Enrolment) GetEpoch() uint64 {
@@ -6135,7 +6386,7 @@ type Payee struct {
 
 func (x *Payee) Reset() {
 	*x = Payee{}
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6147,7 +6398,7 @@ func (x *Payee) String() string {
 func (*Payee) ProtoMessage() {}
 
 func (x *Payee) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[57]
+	mi := &file_assay_v1_record_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6160,7 +6411,7 @@ func (x *Payee) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payee.ProtoReflect.Descriptor instead.
 func (*Payee) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Payee) GetAddress() string {
@@ -6254,7 +6505,7 @@ type EncryptedAddress struct {
 
 func (x *EncryptedAddress) Reset() {
 	*x = EncryptedAddress{}
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6266,7 +6517,7 @@ func (x *EncryptedAddress) String() string {
 func (*EncryptedAddress) ProtoMessage() {}
 
 func (x *EncryptedAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[58]
+	mi := &file_assay_v1_record_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6279,7 +6530,7 @@ func (x *EncryptedAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncryptedAddress.ProtoReflect.Descriptor instead.
 func (*EncryptedAddress) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *EncryptedAddress) GetKeyNumber() uint64 {
@@ -6318,7 +6569,7 @@ type AddressKey struct {
 
 func (x *AddressKey) Reset() {
 	*x = AddressKey{}
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6330,7 +6581,7 @@ func (x *AddressKey) String() string {
 func (*AddressKey) ProtoMessage() {}
 
 func (x *AddressKey) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[59]
+	mi := &file_assay_v1_record_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6343,7 +6594,7 @@ func (x *AddressKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressKey.ProtoReflect.Descriptor instead.
 func (*AddressKey) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AddressKey) GetNumber() uint64 {
@@ -6384,7 +6635,7 @@ type SecretCopy struct {
 
 func (x *SecretCopy) Reset() {
 	*x = SecretCopy{}
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6396,7 +6647,7 @@ func (x *SecretCopy) String() string {
 func (*SecretCopy) ProtoMessage() {}
 
 func (x *SecretCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[60]
+	mi := &file_assay_v1_record_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6409,7 +6660,7 @@ func (x *SecretCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretCopy.ProtoReflect.Descriptor instead.
 func (*SecretCopy) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{60}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SecretCopy) GetReader() []byte {
@@ -6437,7 +6688,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6449,7 +6700,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[61]
+	mi := &file_assay_v1_record_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6462,7 +6713,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{61}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Held) GetAmount() uint64 {
@@ -6504,7 +6755,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6516,7 +6767,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[62]
+	mi := &file_assay_v1_record_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6529,7 +6780,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{62}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Instruction) GetEpoch() uint64 {
@@ -6626,7 +6877,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6638,7 +6889,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[63]
+	mi := &file_assay_v1_record_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6651,7 +6902,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{63}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -6963,7 +7214,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6975,7 +7226,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[64]
+	mi := &file_assay_v1_record_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6988,7 +7239,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{64}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Witness) GetKeeper() uint64 {
@@ -7031,7 +7282,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7043,7 +7294,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[65]
+	mi := &file_assay_v1_record_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7056,7 +7307,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{65}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Batch) GetVersion() uint32 {
@@ -7113,7 +7364,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7125,7 +7376,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[66]
+	mi := &file_assay_v1_record_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7138,7 +7389,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{66}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -7179,7 +7430,7 @@ type SealedClass struct {
 
 func (x *SealedClass) Reset() {
 	*x = SealedClass{}
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7191,7 +7442,7 @@ func (x *SealedClass) String() string {
 func (*SealedClass) ProtoMessage() {}
 
 func (x *SealedClass) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[67]
+	mi := &file_assay_v1_record_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7204,7 +7455,7 @@ func (x *SealedClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedClass.ProtoReflect.Descriptor instead.
 func (*SealedClass) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{67}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SealedClass) GetName() string {
@@ -7277,7 +7528,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7289,7 +7540,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[68]
+	mi := &file_assay_v1_record_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7302,7 +7553,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{68}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -7435,7 +7686,7 @@ type Fact struct {
 
 func (x *Fact) Reset() {
 	*x = Fact{}
-	mi := &file_assay_v1_record_proto_msgTypes[69]
+	mi := &file_assay_v1_record_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7447,7 +7698,7 @@ func (x *Fact) String() string {
 func (*Fact) ProtoMessage() {}
 
 func (x *Fact) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[69]
+	mi := &file_assay_v1_record_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7460,7 +7711,7 @@ func (x *Fact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fact.ProtoReflect.Descriptor instead.
 func (*Fact) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{69}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Fact) GetSeq() uint64 {
@@ -7590,7 +7841,7 @@ type Payout struct {
 
 func (x *Payout) Reset() {
 	*x = Payout{}
-	mi := &file_assay_v1_record_proto_msgTypes[70]
+	mi := &file_assay_v1_record_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7602,7 +7853,7 @@ func (x *Payout) String() string {
 func (*Payout) ProtoMessage() {}
 
 func (x *Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[70]
+	mi := &file_assay_v1_record_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7615,7 +7866,7 @@ func (x *Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payout.ProtoReflect.Descriptor instead.
 func (*Payout) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{70}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Payout) GetFee() uint64 {
@@ -7805,7 +8056,7 @@ type ClaimRecord struct {
 
 func (x *ClaimRecord) Reset() {
 	*x = ClaimRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[71]
+	mi := &file_assay_v1_record_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7817,7 +8068,7 @@ func (x *ClaimRecord) String() string {
 func (*ClaimRecord) ProtoMessage() {}
 
 func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[71]
+	mi := &file_assay_v1_record_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7830,7 +8081,7 @@ func (x *ClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRecord.ProtoReflect.Descriptor instead.
 func (*ClaimRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{71}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ClaimRecord) GetIndex() uint32 {
@@ -7978,7 +8229,7 @@ type RefusedVote struct {
 
 func (x *RefusedVote) Reset() {
 	*x = RefusedVote{}
-	mi := &file_assay_v1_record_proto_msgTypes[72]
+	mi := &file_assay_v1_record_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7990,7 +8241,7 @@ func (x *RefusedVote) String() string {
 func (*RefusedVote) ProtoMessage() {}
 
 func (x *RefusedVote) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[72]
+	mi := &file_assay_v1_record_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8003,7 +8254,7 @@ func (x *RefusedVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedVote.ProtoReflect.Descriptor instead.
 func (*RefusedVote) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{72}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RefusedVote) GetRound() uint32 {
@@ -8050,7 +8301,7 @@ type HostRecord struct {
 
 func (x *HostRecord) Reset() {
 	*x = HostRecord{}
-	mi := &file_assay_v1_record_proto_msgTypes[73]
+	mi := &file_assay_v1_record_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8062,7 +8313,7 @@ func (x *HostRecord) String() string {
 func (*HostRecord) ProtoMessage() {}
 
 func (x *HostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[73]
+	mi := &file_assay_v1_record_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8075,7 +8326,7 @@ func (x *HostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRecord.ProtoReflect.Descriptor instead.
 func (*HostRecord) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{73}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *HostRecord) GetEpoch() uint64 {
@@ -8174,7 +8425,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_assay_v1_record_proto_msgTypes[74]
+	mi := &file_assay_v1_record_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8186,7 +8437,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[74]
+	mi := &file_assay_v1_record_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8199,7 +8450,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{74}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Counts) GetClaims() uint32 {
@@ -8342,7 +8593,7 @@ type ClassEpoch struct {
 
 func (x *ClassEpoch) Reset() {
 	*x = ClassEpoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[75]
+	mi := &file_assay_v1_record_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8354,7 +8605,7 @@ func (x *ClassEpoch) String() string {
 func (*ClassEpoch) ProtoMessage() {}
 
 func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[75]
+	mi := &file_assay_v1_record_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8367,7 +8618,7 @@ func (x *ClassEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassEpoch.ProtoReflect.Descriptor instead.
 func (*ClassEpoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{75}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ClassEpoch) GetName() string {
@@ -8534,7 +8785,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_assay_v1_record_proto_msgTypes[76]
+	mi := &file_assay_v1_record_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8546,7 +8797,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[76]
+	mi := &file_assay_v1_record_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8559,7 +8810,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{76}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -8891,7 +9142,7 @@ type WeightsHead struct {
 
 func (x *WeightsHead) Reset() {
 	*x = WeightsHead{}
-	mi := &file_assay_v1_record_proto_msgTypes[77]
+	mi := &file_assay_v1_record_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8903,7 +9154,7 @@ func (x *WeightsHead) String() string {
 func (*WeightsHead) ProtoMessage() {}
 
 func (x *WeightsHead) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[77]
+	mi := &file_assay_v1_record_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8916,7 +9167,7 @@ func (x *WeightsHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeightsHead.ProtoReflect.Descriptor instead.
 func (*WeightsHead) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{77}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *WeightsHead) GetEpoch() uint64 {
@@ -8985,7 +9236,7 @@ type ClassWeight struct {
 
 func (x *ClassWeight) Reset() {
 	*x = ClassWeight{}
-	mi := &file_assay_v1_record_proto_msgTypes[78]
+	mi := &file_assay_v1_record_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8997,7 +9248,7 @@ func (x *ClassWeight) String() string {
 func (*ClassWeight) ProtoMessage() {}
 
 func (x *ClassWeight) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[78]
+	mi := &file_assay_v1_record_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9010,7 +9261,7 @@ func (x *ClassWeight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassWeight.ProtoReflect.Descriptor instead.
 func (*ClassWeight) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{78}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ClassWeight) GetName() string {
@@ -9067,7 +9318,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_assay_v1_record_proto_msgTypes[79]
+	mi := &file_assay_v1_record_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9079,7 +9330,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_record_proto_msgTypes[79]
+	mi := &file_assay_v1_record_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9092,7 +9343,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_assay_v1_record_proto_rawDescGZIP(), []int{79}
+	return file_assay_v1_record_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Refusal) GetReason() Reason {
@@ -9182,7 +9433,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\bin_force\x18ت\x04 \x01(\v2\x11.assay.v1.InForceR\ainForce\"P\n" +
 	"\aInForce\x12'\n" +
 	"\x0fnext_generation\x18\x01 \x01(\x04R\x0enextGeneration\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb2\x04\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xcc\x04\n" +
 	"\x06Params\x12\x16\n" +
 	"\x06puzzle\x18\x01 \x01(\tR\x06puzzle\x12\x12\n" +
 	"\x04cost\x18\x02 \x01(\rR\x04cost\x12\x1b\n" +
@@ -9207,7 +9458,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"rewardPool\x12\x1b\n" +
 	"\bsurprise\x18\x97\x01 \x01(\bR\bsurprise\x12 \n" +
 	"\vpool_resets\x18\x98\x01 \x01(\x04R\n" +
-	"poolResets\"\xf9\x04\n" +
+	"poolResets\x12\x18\n" +
+	"\x06shadow\x18\xf4\xa9\x04 \x01(\bR\x06shadow\"\xf9\x04\n" +
 	"\aAccount\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -9237,14 +9489,31 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x1d\n" +
 	"\n" +
-	"from_epoch\x18\x04 \x01(\x04R\tfromEpoch\"\xb1\x01\n" +
+	"from_epoch\x18\x04 \x01(\x04R\tfromEpoch\"\xd8\x01\n" +
 	"\aAbsence\x12!\n" +
 	"\fleased_until\x18\x01 \x01(\x04R\vleasedUntil\x12!\n" +
 	"\fpaused_until\x18\x02 \x01(\x04R\vpausedUntil\x12\x1d\n" +
 	"\n" +
 	"next_pause\x18\x03 \x01(\x04R\tnextPause\x12%\n" +
 	"\x0eexcused_weight\x18\x04 \x01(\x04R\rexcusedWeight\x12\x1a\n" +
-	"\bunscaled\x18\x05 \x01(\bR\bunscaled\"3\n" +
+	"\bunscaled\x18\x05 \x01(\bR\bunscaled\x12%\n" +
+	"\rawaited_until\x18\xf4\xa9\x04 \x01(\x04R\fawaitedUntil\"\x85\x01\n" +
+	"\x06Shadow\x12\x1b\n" +
+	"\tlist_hash\x18\x01 \x01(\fR\blistHash\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\x12'\n" +
+	"\x04rows\x18\x03 \x03(\v2\x13.assay.v1.ImportRowR\x04rows\x12\x1d\n" +
+	"\n" +
+	"live_epoch\x18\x04 \x01(\x04R\tliveEpoch\"Q\n" +
+	"\tImportRow\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\fR\x04host\x12\x18\n" +
+	"\abalance\x18\x02 \x01(\x04R\abalance\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\x04R\x06weight\"\x9b\x01\n" +
+	"\x06GoLive\x12\x1b\n" +
+	"\tlist_hash\x18\x01 \x01(\fR\blistHash\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\x12\x1b\n" +
+	"\tfirst_row\x18\x03 \x01(\rR\bfirstRow\x12'\n" +
+	"\x04rows\x18\x04 \x03(\v2\x13.assay.v1.ImportRowR\x04rows\x12\x16\n" +
+	"\x06cancel\x18\x05 \x01(\bR\x06cancel\"3\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x16\n" +
 	"\x06epochs\x18\x02 \x01(\x04R\x06epochs\"\xb2\x02\n" +
@@ -9282,8 +9551,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x06params\x18\x02 \x01(\v2\x10.assay.v1.ParamsR\x06params\x128\n" +
 	"\ftable_origin\x18\x03 \x01(\v2\x15.assay.v1.TableOriginR\vtableOrigin\x12\x17\n" +
-	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xf9\n" +
-	"\n" +
+	"\x06module\x18\xe8\a \x01(\fR\x06module\"\xa5\v\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
@@ -9324,7 +9592,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\fbackup_words\x18գ\x04 \x03(\v2\x10.assay.v1.BackupR\vbackupWords\x12&\n" +
 	"\x05usage\x18\xa3\x01 \x03(\v2\x0f.assay.v1.UsageR\x05usage\x126\n" +
 	"\rformer_grants\x18\xe1\xd4\x03 \x03(\v2\x0f.assay.v1.GrantR\fformerGrants\x129\n" +
-	"\faddress_keys\x18\xb8\xa4\x04 \x03(\v2\x14.assay.v1.AddressKeyR\vaddressKeys\"?\n" +
+	"\faddress_keys\x18\xb8\xa4\x04 \x03(\v2\x14.assay.v1.AddressKeyR\vaddressKeys\x12*\n" +
+	"\x06shadow\x18\xf4\xa9\x04 \x01(\v2\x10.assay.v1.ShadowR\x06shadow\"?\n" +
 	"\fListedBackup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vlone_feeder\x18\x02 \x01(\x04R\n" +
@@ -9471,7 +9740,7 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06credit\x18\x03 \x01(\x04R\x06credit\x12\x14\n" +
 	"\x05debit\x18\x04 \x01(\x04R\x05debit\x12\x19\n" +
-	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\x83\f\n" +
+	"\aaddress\x18\xb4\x01 \x01(\tR\aaddress\"\xb0\f\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x120\n" +
@@ -9517,7 +9786,8 @@ const file_assay_v1_record_proto_rawDesc = "" +
 	"\flist_backups\x18ԣ\x04 \x03(\v2\x16.assay.v1.ListedBackupR\vlistBackups\x12\x16\n" +
 	"\x05keeps\x18\xe1\xd4\x03 \x01(\tR\x05keeps\x127\n" +
 	"\vaddress_key\x18\xb8\xa4\x04 \x01(\v2\x14.assay.v1.AddressKeyR\n" +
-	"addressKey\x12#\n" +
+	"addressKey\x12+\n" +
+	"\ago_live\x18\xf4\xa9\x04 \x01(\v2\x10.assay.v1.GoLiveR\x06goLive\x12#\n" +
 	"\x04bans\x18\x90\xa9\x04 \x03(\v2\r.assay.v1.BanR\x04bans\x12\x18\n" +
 	"\x06unbans\x18\x91\xa9\x04 \x03(\fR\x06unbansB\r\n" +
 	"\v_hold_epochB\x0f\n" +
@@ -10059,7 +10329,7 @@ func file_assay_v1_record_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_assay_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_assay_v1_record_proto_goTypes = []any{
 	(Fate)(0),                // 0: assay.v1.Fate
 	(Scope)(0),               // 1: assay.v1.Scope
@@ -10084,73 +10354,76 @@ var file_assay_v1_record_proto_goTypes = []any{
 	(*Account)(nil),          // 20: assay.v1.Account
 	(*Ban)(nil),              // 21: assay.v1.Ban
 	(*Absence)(nil),          // 22: assay.v1.Absence
-	(*Lease)(nil),            // 23: assay.v1.Lease
-	(*Totals)(nil),           // 24: assay.v1.Totals
-	(*PastOrder)(nil),        // 25: assay.v1.PastOrder
-	(*Cutoff)(nil),           // 26: assay.v1.Cutoff
-	(*TableOrigin)(nil),      // 27: assay.v1.TableOrigin
-	(*Class)(nil),            // 28: assay.v1.Class
-	(*Checkpoint)(nil),       // 29: assay.v1.Checkpoint
-	(*ListedBackup)(nil),     // 30: assay.v1.ListedBackup
-	(*Backup)(nil),           // 31: assay.v1.Backup
-	(*Claim)(nil),            // 32: assay.v1.Claim
-	(*Opening)(nil),          // 33: assay.v1.Opening
-	(*Seat)(nil),             // 34: assay.v1.Seat
-	(*Ballot)(nil),           // 35: assay.v1.Ballot
-	(*Goodbye)(nil),          // 36: assay.v1.Goodbye
-	(*Receipt)(nil),          // 37: assay.v1.Receipt
-	(*Ruling)(nil),           // 38: assay.v1.Ruling
-	(*Call)(nil),             // 39: assay.v1.Call
-	(*Join)(nil),             // 40: assay.v1.Join
-	(*Dealing)(nil),          // 41: assay.v1.Dealing
-	(*Escrow)(nil),           // 42: assay.v1.Escrow
-	(*Confirmation)(nil),     // 43: assay.v1.Confirmation
-	(*Heartbeat)(nil),        // 44: assay.v1.Heartbeat
-	(*Notes)(nil),            // 45: assay.v1.Notes
-	(*Closing)(nil),          // 46: assay.v1.Closing
-	(*Backlog)(nil),          // 47: assay.v1.Backlog
-	(*Finding)(nil),          // 48: assay.v1.Finding
-	(*Share)(nil),            // 49: assay.v1.Share
-	(*Transfer)(nil),         // 50: assay.v1.Transfer
-	(*Order)(nil),            // 51: assay.v1.Order
-	(*Upgrade)(nil),          // 52: assay.v1.Upgrade
-	(*Readiness)(nil),        // 53: assay.v1.Readiness
-	(*Grant)(nil),            // 54: assay.v1.Grant
-	(*Spending)(nil),         // 55: assay.v1.Spending
-	(*Usage)(nil),            // 56: assay.v1.Usage
-	(*RecoveryKey)(nil),      // 57: assay.v1.RecoveryKey
-	(*Recovery)(nil),         // 58: assay.v1.Recovery
-	(*RecoveryStep)(nil),     // 59: assay.v1.RecoveryStep
-	(*Recall)(nil),           // 60: assay.v1.Recall
-	(*RecalledEarnings)(nil), // 61: assay.v1.RecalledEarnings
-	(*Consent)(nil),          // 62: assay.v1.Consent
-	(*OwnerOrder)(nil),       // 63: assay.v1.OwnerOrder
-	(*MachineChange)(nil),    // 64: assay.v1.MachineChange
-	(*Token)(nil),            // 65: assay.v1.Token
-	(*Enrolment)(nil),        // 66: assay.v1.Enrolment
-	(*Payee)(nil),            // 67: assay.v1.Payee
-	(*EncryptedAddress)(nil), // 68: assay.v1.EncryptedAddress
-	(*AddressKey)(nil),       // 69: assay.v1.AddressKey
-	(*SecretCopy)(nil),       // 70: assay.v1.SecretCopy
-	(*Held)(nil),             // 71: assay.v1.Held
-	(*Instruction)(nil),      // 72: assay.v1.Instruction
-	(*Command)(nil),          // 73: assay.v1.Command
-	(*Witness)(nil),          // 74: assay.v1.Witness
-	(*Batch)(nil),            // 75: assay.v1.Batch
-	(*Entry)(nil),            // 76: assay.v1.Entry
-	(*SealedClass)(nil),      // 77: assay.v1.SealedClass
-	(*Seal)(nil),             // 78: assay.v1.Seal
-	(*Fact)(nil),             // 79: assay.v1.Fact
-	(*Payout)(nil),           // 80: assay.v1.Payout
-	(*ClaimRecord)(nil),      // 81: assay.v1.ClaimRecord
-	(*RefusedVote)(nil),      // 82: assay.v1.RefusedVote
-	(*HostRecord)(nil),       // 83: assay.v1.HostRecord
-	(*Counts)(nil),           // 84: assay.v1.Counts
-	(*ClassEpoch)(nil),       // 85: assay.v1.ClassEpoch
-	(*Epoch)(nil),            // 86: assay.v1.Epoch
-	(*WeightsHead)(nil),      // 87: assay.v1.WeightsHead
-	(*ClassWeight)(nil),      // 88: assay.v1.ClassWeight
-	(*Refusal)(nil),          // 89: assay.v1.Refusal
+	(*Shadow)(nil),           // 23: assay.v1.Shadow
+	(*ImportRow)(nil),        // 24: assay.v1.ImportRow
+	(*GoLive)(nil),           // 25: assay.v1.GoLive
+	(*Lease)(nil),            // 26: assay.v1.Lease
+	(*Totals)(nil),           // 27: assay.v1.Totals
+	(*PastOrder)(nil),        // 28: assay.v1.PastOrder
+	(*Cutoff)(nil),           // 29: assay.v1.Cutoff
+	(*TableOrigin)(nil),      // 30: assay.v1.TableOrigin
+	(*Class)(nil),            // 31: assay.v1.Class
+	(*Checkpoint)(nil),       // 32: assay.v1.Checkpoint
+	(*ListedBackup)(nil),     // 33: assay.v1.ListedBackup
+	(*Backup)(nil),           // 34: assay.v1.Backup
+	(*Claim)(nil),            // 35: assay.v1.Claim
+	(*Opening)(nil),          // 36: assay.v1.Opening
+	(*Seat)(nil),             // 37: assay.v1.Seat
+	(*Ballot)(nil),           // 38: assay.v1.Ballot
+	(*Goodbye)(nil),          // 39: assay.v1.Goodbye
+	(*Receipt)(nil),          // 40: assay.v1.Receipt
+	(*Ruling)(nil),           // 41: assay.v1.Ruling
+	(*Call)(nil),             // 42: assay.v1.Call
+	(*Join)(nil),             // 43: assay.v1.Join
+	(*Dealing)(nil),          // 44: assay.v1.Dealing
+	(*Escrow)(nil),           // 45: assay.v1.Escrow
+	(*Confirmation)(nil),     // 46: assay.v1.Confirmation
+	(*Heartbeat)(nil),        // 47: assay.v1.Heartbeat
+	(*Notes)(nil),            // 48: assay.v1.Notes
+	(*Closing)(nil),          // 49: assay.v1.Closing
+	(*Backlog)(nil),          // 50: assay.v1.Backlog
+	(*Finding)(nil),          // 51: assay.v1.Finding
+	(*Share)(nil),            // 52: assay.v1.Share
+	(*Transfer)(nil),         // 53: assay.v1.Transfer
+	(*Order)(nil),            // 54: assay.v1.Order
+	(*Upgrade)(nil),          // 55: assay.v1.Upgrade
+	(*Readiness)(nil),        // 56: assay.v1.Readiness
+	(*Grant)(nil),            // 57: assay.v1.Grant
+	(*Spending)(nil),         // 58: assay.v1.Spending
+	(*Usage)(nil),            // 59: assay.v1.Usage
+	(*RecoveryKey)(nil),      // 60: assay.v1.RecoveryKey
+	(*Recovery)(nil),         // 61: assay.v1.Recovery
+	(*RecoveryStep)(nil),     // 62: assay.v1.RecoveryStep
+	(*Recall)(nil),           // 63: assay.v1.Recall
+	(*RecalledEarnings)(nil), // 64: assay.v1.RecalledEarnings
+	(*Consent)(nil),          // 65: assay.v1.Consent
+	(*OwnerOrder)(nil),       // 66: assay.v1.OwnerOrder
+	(*MachineChange)(nil),    // 67: assay.v1.MachineChange
+	(*Token)(nil),            // 68: assay.v1.Token
+	(*Enrolment)(nil),        // 69: assay.v1.Enrolment
+	(*Payee)(nil),            // 70: assay.v1.Payee
+	(*EncryptedAddress)(nil), // 71: assay.v1.EncryptedAddress
+	(*AddressKey)(nil),       // 72: assay.v1.AddressKey
+	(*SecretCopy)(nil),       // 73: assay.v1.SecretCopy
+	(*Held)(nil),             // 74: assay.v1.Held
+	(*Instruction)(nil),      // 75: assay.v1.Instruction
+	(*Command)(nil),          // 76: assay.v1.Command
+	(*Witness)(nil),          // 77: assay.v1.Witness
+	(*Batch)(nil),            // 78: assay.v1.Batch
+	(*Entry)(nil),            // 79: assay.v1.Entry
+	(*SealedClass)(nil),      // 80: assay.v1.SealedClass
+	(*Seal)(nil),             // 81: assay.v1.Seal
+	(*Fact)(nil),             // 82: assay.v1.Fact
+	(*Payout)(nil),           // 83: assay.v1.Payout
+	(*ClaimRecord)(nil),      // 84: assay.v1.ClaimRecord
+	(*RefusedVote)(nil),      // 85: assay.v1.RefusedVote
+	(*HostRecord)(nil),       // 86: assay.v1.HostRecord
+	(*Counts)(nil),           // 87: assay.v1.Counts
+	(*ClassEpoch)(nil),       // 88: assay.v1.ClassEpoch
+	(*Epoch)(nil),            // 89: assay.v1.Epoch
+	(*WeightsHead)(nil),      // 90: assay.v1.WeightsHead
+	(*ClassWeight)(nil),      // 91: assay.v1.ClassWeight
+	(*Refusal)(nil),          // 92: assay.v1.Refusal
 }
 var file_assay_v1_record_proto_depIdxs = []int32{
 	16,  // 0: assay.v1.Network.keepers:type_name -> assay.v1.Keeper
@@ -10164,120 +10437,124 @@ var file_assay_v1_record_proto_depIdxs = []int32{
 	11,  // 8: assay.v1.Roster.successions:type_name -> assay.v1.Succession
 	18,  // 9: assay.v1.Roster.in_force:type_name -> assay.v1.InForce
 	22,  // 10: assay.v1.Account.absence:type_name -> assay.v1.Absence
-	58,  // 11: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
-	67,  // 12: assay.v1.Account.payee:type_name -> assay.v1.Payee
-	65,  // 13: assay.v1.Account.tokens:type_name -> assay.v1.Token
+	61,  // 11: assay.v1.Account.recovery:type_name -> assay.v1.Recovery
+	70,  // 12: assay.v1.Account.payee:type_name -> assay.v1.Payee
+	68,  // 13: assay.v1.Account.tokens:type_name -> assay.v1.Token
 	21,  // 14: assay.v1.Account.ban:type_name -> assay.v1.Ban
-	19,  // 15: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
-	19,  // 16: assay.v1.Class.params:type_name -> assay.v1.Params
-	27,  // 17: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
-	19,  // 18: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
-	17,  // 19: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
-	20,  // 20: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
-	24,  // 21: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
-	25,  // 22: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
-	27,  // 23: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
-	26,  // 24: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
-	17,  // 25: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
-	41,  // 26: assay.v1.Checkpoint.dealing:type_name -> assay.v1.Dealing
-	41,  // 27: assay.v1.Checkpoint.next_dealing:type_name -> assay.v1.Dealing
-	31,  // 28: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
-	54,  // 29: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
-	58,  // 30: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
-	28,  // 31: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
-	30,  // 32: assay.v1.Checkpoint.listed_backups:type_name -> assay.v1.ListedBackup
-	31,  // 33: assay.v1.Checkpoint.backup_words:type_name -> assay.v1.Backup
-	56,  // 34: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
-	54,  // 35: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
-	69,  // 36: assay.v1.Checkpoint.address_keys:type_name -> assay.v1.AddressKey
-	34,  // 37: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
-	0,   // 38: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
-	1,   // 39: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
-	42,  // 40: assay.v1.Dealing.escrows:type_name -> assay.v1.Escrow
-	32,  // 41: assay.v1.Notes.claims:type_name -> assay.v1.Claim
-	60,  // 42: assay.v1.Closing.recall:type_name -> assay.v1.Recall
-	2,   // 43: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
-	50,  // 44: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
-	23,  // 45: assay.v1.Order.leases:type_name -> assay.v1.Lease
-	19,  // 46: assay.v1.Order.params:type_name -> assay.v1.Params
-	17,  // 47: assay.v1.Order.roster:type_name -> assay.v1.Roster
-	41,  // 48: assay.v1.Order.dealing:type_name -> assay.v1.Dealing
-	60,  // 49: assay.v1.Order.recall:type_name -> assay.v1.Recall
-	52,  // 50: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
-	54,  // 51: assay.v1.Order.grants:type_name -> assay.v1.Grant
-	59,  // 52: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
-	30,  // 53: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
-	69,  // 54: assay.v1.Order.address_key:type_name -> assay.v1.AddressKey
-	21,  // 55: assay.v1.Order.bans:type_name -> assay.v1.Ban
-	3,   // 56: assay.v1.Grant.rights:type_name -> assay.v1.Right
-	55,  // 57: assay.v1.Grant.spent:type_name -> assay.v1.Spending
-	57,  // 58: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
-	57,  // 59: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
-	57,  // 60: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
-	61,  // 61: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
-	25,  // 62: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
-	62,  // 63: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
-	59,  // 64: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
-	65,  // 65: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
-	64,  // 66: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
-	68,  // 67: assay.v1.OwnerOrder.encrypted:type_name -> assay.v1.EncryptedAddress
-	71,  // 68: assay.v1.Payee.held:type_name -> assay.v1.Held
-	68,  // 69: assay.v1.Payee.encrypted:type_name -> assay.v1.EncryptedAddress
-	68,  // 70: assay.v1.Payee.next_encrypted:type_name -> assay.v1.EncryptedAddress
-	70,  // 71: assay.v1.AddressKey.copies:type_name -> assay.v1.SecretCopy
-	68,  // 72: assay.v1.Instruction.encrypted:type_name -> assay.v1.EncryptedAddress
-	32,  // 73: assay.v1.Command.claim:type_name -> assay.v1.Claim
-	33,  // 74: assay.v1.Command.opening:type_name -> assay.v1.Opening
-	35,  // 75: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
-	38,  // 76: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
-	49,  // 77: assay.v1.Command.share:type_name -> assay.v1.Share
-	51,  // 78: assay.v1.Command.order:type_name -> assay.v1.Order
-	36,  // 79: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
-	39,  // 80: assay.v1.Command.call:type_name -> assay.v1.Call
-	44,  // 81: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
-	63,  // 82: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
-	40,  // 83: assay.v1.Command.join:type_name -> assay.v1.Join
-	43,  // 84: assay.v1.Command.confirmation:type_name -> assay.v1.Confirmation
-	47,  // 85: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
-	46,  // 86: assay.v1.Command.closing:type_name -> assay.v1.Closing
-	31,  // 87: assay.v1.Command.backup:type_name -> assay.v1.Backup
-	72,  // 88: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
-	66,  // 89: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
-	53,  // 90: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
-	45,  // 91: assay.v1.Command.notes:type_name -> assay.v1.Notes
-	73,  // 92: assay.v1.Batch.commands:type_name -> assay.v1.Command
-	74,  // 93: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
-	75,  // 94: assay.v1.Entry.batch:type_name -> assay.v1.Batch
-	77,  // 95: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
-	4,   // 96: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
-	5,   // 97: assay.v1.Fact.basis:type_name -> assay.v1.Basis
-	6,   // 98: assay.v1.Payout.offence:type_name -> assay.v1.Offence
-	38,  // 99: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
-	79,  // 100: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
-	79,  // 101: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
-	79,  // 102: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
-	48,  // 103: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
-	0,   // 104: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
-	34,  // 105: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
-	81,  // 106: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
-	80,  // 107: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
-	82,  // 108: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
-	19,  // 109: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
-	8,   // 110: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
-	7,   // 111: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
-	19,  // 112: assay.v1.Epoch.params:type_name -> assay.v1.Params
-	78,  // 113: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
-	84,  // 114: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
-	8,   // 115: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
-	85,  // 116: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
-	87,  // 117: assay.v1.Epoch.weights:type_name -> assay.v1.WeightsHead
-	88,  // 118: assay.v1.WeightsHead.classes:type_name -> assay.v1.ClassWeight
-	9,   // 119: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
-	120, // [120:120] is the sub-list for method output_type
-	120, // [120:120] is the sub-list for method input_type
-	120, // [120:120] is the sub-list for extension type_name
-	120, // [120:120] is the sub-list for extension extendee
-	0,   // [0:120] is the sub-list for field type_name
+	24,  // 15: assay.v1.Shadow.rows:type_name -> assay.v1.ImportRow
+	24,  // 16: assay.v1.GoLive.rows:type_name -> assay.v1.ImportRow
+	19,  // 17: assay.v1.TableOrigin.params:type_name -> assay.v1.Params
+	19,  // 18: assay.v1.Class.params:type_name -> assay.v1.Params
+	30,  // 19: assay.v1.Class.table_origin:type_name -> assay.v1.TableOrigin
+	19,  // 20: assay.v1.Checkpoint.params:type_name -> assay.v1.Params
+	17,  // 21: assay.v1.Checkpoint.roster:type_name -> assay.v1.Roster
+	20,  // 22: assay.v1.Checkpoint.accounts:type_name -> assay.v1.Account
+	27,  // 23: assay.v1.Checkpoint.totals:type_name -> assay.v1.Totals
+	28,  // 24: assay.v1.Checkpoint.orders:type_name -> assay.v1.PastOrder
+	30,  // 25: assay.v1.Checkpoint.table_origin:type_name -> assay.v1.TableOrigin
+	29,  // 26: assay.v1.Checkpoint.cutoffs:type_name -> assay.v1.Cutoff
+	17,  // 27: assay.v1.Checkpoint.next_roster:type_name -> assay.v1.Roster
+	44,  // 28: assay.v1.Checkpoint.dealing:type_name -> assay.v1.Dealing
+	44,  // 29: assay.v1.Checkpoint.next_dealing:type_name -> assay.v1.Dealing
+	34,  // 30: assay.v1.Checkpoint.backups:type_name -> assay.v1.Backup
+	57,  // 31: assay.v1.Checkpoint.grants:type_name -> assay.v1.Grant
+	61,  // 32: assay.v1.Checkpoint.recovery:type_name -> assay.v1.Recovery
+	31,  // 33: assay.v1.Checkpoint.classes:type_name -> assay.v1.Class
+	33,  // 34: assay.v1.Checkpoint.listed_backups:type_name -> assay.v1.ListedBackup
+	34,  // 35: assay.v1.Checkpoint.backup_words:type_name -> assay.v1.Backup
+	59,  // 36: assay.v1.Checkpoint.usage:type_name -> assay.v1.Usage
+	57,  // 37: assay.v1.Checkpoint.former_grants:type_name -> assay.v1.Grant
+	72,  // 38: assay.v1.Checkpoint.address_keys:type_name -> assay.v1.AddressKey
+	23,  // 39: assay.v1.Checkpoint.shadow:type_name -> assay.v1.Shadow
+	37,  // 40: assay.v1.Ballot.seat:type_name -> assay.v1.Seat
+	0,   // 41: assay.v1.Receipt.fates:type_name -> assay.v1.Fate
+	1,   // 42: assay.v1.Ruling.scope:type_name -> assay.v1.Scope
+	45,  // 43: assay.v1.Dealing.escrows:type_name -> assay.v1.Escrow
+	35,  // 44: assay.v1.Notes.claims:type_name -> assay.v1.Claim
+	63,  // 45: assay.v1.Closing.recall:type_name -> assay.v1.Recall
+	2,   // 46: assay.v1.Share.purpose:type_name -> assay.v1.Purpose
+	53,  // 47: assay.v1.Order.transfers:type_name -> assay.v1.Transfer
+	26,  // 48: assay.v1.Order.leases:type_name -> assay.v1.Lease
+	19,  // 49: assay.v1.Order.params:type_name -> assay.v1.Params
+	17,  // 50: assay.v1.Order.roster:type_name -> assay.v1.Roster
+	44,  // 51: assay.v1.Order.dealing:type_name -> assay.v1.Dealing
+	63,  // 52: assay.v1.Order.recall:type_name -> assay.v1.Recall
+	55,  // 53: assay.v1.Order.upgrade:type_name -> assay.v1.Upgrade
+	57,  // 54: assay.v1.Order.grants:type_name -> assay.v1.Grant
+	62,  // 55: assay.v1.Order.recovery:type_name -> assay.v1.RecoveryStep
+	33,  // 56: assay.v1.Order.list_backups:type_name -> assay.v1.ListedBackup
+	72,  // 57: assay.v1.Order.address_key:type_name -> assay.v1.AddressKey
+	25,  // 58: assay.v1.Order.go_live:type_name -> assay.v1.GoLive
+	21,  // 59: assay.v1.Order.bans:type_name -> assay.v1.Ban
+	3,   // 60: assay.v1.Grant.rights:type_name -> assay.v1.Right
+	58,  // 61: assay.v1.Grant.spent:type_name -> assay.v1.Spending
+	60,  // 62: assay.v1.Recovery.key:type_name -> assay.v1.RecoveryKey
+	60,  // 63: assay.v1.Recovery.next:type_name -> assay.v1.RecoveryKey
+	60,  // 64: assay.v1.RecoveryStep.appoint:type_name -> assay.v1.RecoveryKey
+	64,  // 65: assay.v1.Recall.earnings:type_name -> assay.v1.RecalledEarnings
+	28,  // 66: assay.v1.Recall.orders:type_name -> assay.v1.PastOrder
+	65,  // 67: assay.v1.OwnerOrder.consent:type_name -> assay.v1.Consent
+	62,  // 68: assay.v1.OwnerOrder.recovery:type_name -> assay.v1.RecoveryStep
+	68,  // 69: assay.v1.OwnerOrder.token:type_name -> assay.v1.Token
+	67,  // 70: assay.v1.OwnerOrder.changes:type_name -> assay.v1.MachineChange
+	71,  // 71: assay.v1.OwnerOrder.encrypted:type_name -> assay.v1.EncryptedAddress
+	74,  // 72: assay.v1.Payee.held:type_name -> assay.v1.Held
+	71,  // 73: assay.v1.Payee.encrypted:type_name -> assay.v1.EncryptedAddress
+	71,  // 74: assay.v1.Payee.next_encrypted:type_name -> assay.v1.EncryptedAddress
+	73,  // 75: assay.v1.AddressKey.copies:type_name -> assay.v1.SecretCopy
+	71,  // 76: assay.v1.Instruction.encrypted:type_name -> assay.v1.EncryptedAddress
+	35,  // 77: assay.v1.Command.claim:type_name -> assay.v1.Claim
+	36,  // 78: assay.v1.Command.opening:type_name -> assay.v1.Opening
+	38,  // 79: assay.v1.Command.ballot:type_name -> assay.v1.Ballot
+	41,  // 80: assay.v1.Command.ruling:type_name -> assay.v1.Ruling
+	52,  // 81: assay.v1.Command.share:type_name -> assay.v1.Share
+	54,  // 82: assay.v1.Command.order:type_name -> assay.v1.Order
+	39,  // 83: assay.v1.Command.goodbye:type_name -> assay.v1.Goodbye
+	42,  // 84: assay.v1.Command.call:type_name -> assay.v1.Call
+	47,  // 85: assay.v1.Command.heartbeat:type_name -> assay.v1.Heartbeat
+	66,  // 86: assay.v1.Command.owner_order:type_name -> assay.v1.OwnerOrder
+	43,  // 87: assay.v1.Command.join:type_name -> assay.v1.Join
+	46,  // 88: assay.v1.Command.confirmation:type_name -> assay.v1.Confirmation
+	50,  // 89: assay.v1.Command.backlog:type_name -> assay.v1.Backlog
+	49,  // 90: assay.v1.Command.closing:type_name -> assay.v1.Closing
+	34,  // 91: assay.v1.Command.backup:type_name -> assay.v1.Backup
+	75,  // 92: assay.v1.Command.instruction:type_name -> assay.v1.Instruction
+	69,  // 93: assay.v1.Command.enrolment:type_name -> assay.v1.Enrolment
+	56,  // 94: assay.v1.Command.readiness:type_name -> assay.v1.Readiness
+	48,  // 95: assay.v1.Command.notes:type_name -> assay.v1.Notes
+	76,  // 96: assay.v1.Batch.commands:type_name -> assay.v1.Command
+	77,  // 97: assay.v1.Batch.witnesses:type_name -> assay.v1.Witness
+	78,  // 98: assay.v1.Entry.batch:type_name -> assay.v1.Batch
+	80,  // 99: assay.v1.Seal.classes:type_name -> assay.v1.SealedClass
+	4,   // 100: assay.v1.Fact.outcome:type_name -> assay.v1.Outcome
+	5,   // 101: assay.v1.Fact.basis:type_name -> assay.v1.Basis
+	6,   // 102: assay.v1.Payout.offence:type_name -> assay.v1.Offence
+	41,  // 103: assay.v1.ClaimRecord.rulings:type_name -> assay.v1.Ruling
+	82,  // 104: assay.v1.ClaimRecord.verdict:type_name -> assay.v1.Fact
+	82,  // 105: assay.v1.ClaimRecord.resolution:type_name -> assay.v1.Fact
+	82,  // 106: assay.v1.ClaimRecord.acceptance:type_name -> assay.v1.Fact
+	51,  // 107: assay.v1.ClaimRecord.finding:type_name -> assay.v1.Finding
+	0,   // 108: assay.v1.RefusedVote.fate:type_name -> assay.v1.Fate
+	37,  // 109: assay.v1.HostRecord.seat:type_name -> assay.v1.Seat
+	84,  // 110: assay.v1.HostRecord.claim:type_name -> assay.v1.ClaimRecord
+	83,  // 111: assay.v1.HostRecord.payout:type_name -> assay.v1.Payout
+	85,  // 112: assay.v1.HostRecord.refused_votes:type_name -> assay.v1.RefusedVote
+	19,  // 113: assay.v1.ClassEpoch.params:type_name -> assay.v1.Params
+	8,   // 114: assay.v1.ClassEpoch.table_rule:type_name -> assay.v1.TableRule
+	7,   // 115: assay.v1.Epoch.phase:type_name -> assay.v1.Phase
+	19,  // 116: assay.v1.Epoch.params:type_name -> assay.v1.Params
+	81,  // 117: assay.v1.Epoch.seal:type_name -> assay.v1.Seal
+	87,  // 118: assay.v1.Epoch.counts:type_name -> assay.v1.Counts
+	8,   // 119: assay.v1.Epoch.table_rule:type_name -> assay.v1.TableRule
+	88,  // 120: assay.v1.Epoch.classes:type_name -> assay.v1.ClassEpoch
+	90,  // 121: assay.v1.Epoch.weights:type_name -> assay.v1.WeightsHead
+	91,  // 122: assay.v1.WeightsHead.classes:type_name -> assay.v1.ClassWeight
+	9,   // 123: assay.v1.Refusal.reason:type_name -> assay.v1.Reason
+	124, // [124:124] is the sub-list for method output_type
+	124, // [124:124] is the sub-list for method input_type
+	124, // [124:124] is the sub-list for extension type_name
+	124, // [124:124] is the sub-list for extension extendee
+	0,   // [0:124] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_record_proto_init() }
@@ -10285,11 +10562,11 @@ func file_assay_v1_record_proto_init() {
 	if File_assay_v1_record_proto != nil {
 		return
 	}
-	file_assay_v1_record_proto_msgTypes[41].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[53].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[54].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[62].OneofWrappers = []any{}
-	file_assay_v1_record_proto_msgTypes[63].OneofWrappers = []any{
+	file_assay_v1_record_proto_msgTypes[44].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[56].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[57].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[65].OneofWrappers = []any{}
+	file_assay_v1_record_proto_msgTypes[66].OneofWrappers = []any{
 		(*Command_Claim)(nil),
 		(*Command_Opening)(nil),
 		(*Command_Ballot)(nil),
@@ -10316,7 +10593,7 @@ func file_assay_v1_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_record_proto_rawDesc), len(file_assay_v1_record_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   80,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

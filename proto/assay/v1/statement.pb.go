@@ -28,7 +28,7 @@ type LineKind int32
 
 const (
 	LineKind_LINE_KIND_UNSPECIFIED LineKind = 0
-	// What it held when the network was founded.
+	// What it held when the network was founded, or went live.
 	LineKind_LINE_KIND_OPENING LineKind = 1
 	LineKind_LINE_KIND_CREDIT  LineKind = 2
 	LineKind_LINE_KIND_DEBIT   LineKind = 3

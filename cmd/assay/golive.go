@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/weights"
+)
+
+type goLiveFlags struct {
+	*operating
+	hosts                 string
+	totals                weights.Totals
+	dryRun, force, cancel bool
+}
+
+func init() { root.AddCommand(goLiveCommand()) }
+
+func goLiveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "go-live (--hosts FILE.csv | --cancel)",
+		Short: "End a network's shadow: load real balances, and turn pay on",
+		Long: `The file has the columns name or key, weight or score in any unit, and balance. Nothing of it
+counts until all is loaded. The open epoch's settlement then credits the balances and
+locks the bonds, and the next epoch is paid at the prices that "assay params" shows.
+
+A host with no accepted claim in the last epoch of the shadow has its weight kept for 1,440
+epochs. It is paid in full from its first claim, and only then begins to vote.
+
+The same rows again change nothing, so repeat the command whenever you are unsure. Other
+rows are refused. Until the settlement, --cancel drops what is loaded.`,
+		Args: cobra.NoArgs,
+	}
+	f := goLiveFlags{operating: operatorFlags(cmd), totals: weights.Totals{}}
+	flags := cmd.Flags()
+	flags.StringVar(&f.hosts, "hosts", "", "the old system's last weights and balances, as a CSV `file`")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "say what would happen, and order nothing")
+	flags.BoolVar(&f.force, "force", false, "go live though no host has joined, over a tenth of the work lacks funds, or the reward looks like a typo")
+	flags.BoolVar(&f.cancel, "cancel", false, "drop the rows that are loaded, and stay in shadow")
+	totalFlag(cmd, f.totals, weights.TotalFlag, "weights")
+	totalFlag(cmd, f.totals, weights.BalanceFlag, "balances")
+	cmd.MarkFlagsOneRequired("hosts", "cancel")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "cancel")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "cancel")
+	cmd.RunE = f.operating.run(f.run)
+	return cmd
+}
+
+func (f *goLiveFlags) run(cmd *cobra.Command, o operator.Operator, _ []string) error {
+	out := cmd.OutOrStdout()
+	if f.cancel {
+		if err := o.CancelSwitch(cmd.Context()); err != nil {
+			return err
+		}
+		fmt.Fprintln(out, "No rows are loaded now, and the network stays in shadow.")
+		return nil
+	}
+	rows, ignored, err := weights.ReadMarketFile(f.hosts, true, f.totals)
+	if err != nil {
+		return err
+	}
+	printIgnored(cmd, f.hosts, ignored)
+	plan, err := o.PlanSwitch(cmd.Context(), rows)
+	if err != nil {
+		return err
+	}
+	if plan.LiveEpoch > 0 {
+		fmt.Fprintln(out, "These rows were loaded before.")
+	} else {
+		printSwitch(out, plan)
+	}
+	if objection := plan.Objection(); objection != nil && !f.force {
+		return fmt.Errorf("%w; %w", objection, operator.ErrNeedsForce)
+	}
+	if f.dryRun {
+		fmt.Fprintln(out, "Nothing is ordered.")
+		return nil
+	}
+	o.Courier = f.waitingCourier(cmd) // only this command can tell which epoch is paid first
+	liveEpoch, err := o.GoLive(cmd.Context(), plan)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "All %d rows are loaded. The first paid epoch is %d.\n", len(rows), liveEpoch)
+	return nil
+}
+
+func printSwitch(w io.Writer, plan *operator.Switch) {
+	printTurnout(w, plan.Compared)
+	fmt.Fprintf(w, "The balances add up to %d. An epoch of the hosts with a score would cost about %.0f.\n", plan.Balances, plan.EpochCost)
+	if len(plan.Lockouts) > 0 {
+		fmt.Fprintf(w, "%d of those, with %.1f%% of the work, could not go on claiming:\n", len(plan.Lockouts), 100*plan.LockedShare)
+	}
+	for _, l := range plan.Lockouts[:min(len(plan.Lockouts), mostListed)] {
+		fmt.Fprintf(w, "  %s %s\n", accountLabel(l.Account), l.Cause)
+	}
+}

@@ -1,0 +1,218 @@
+package operator
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/support/canon"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+)
+
+// The record says which list is being loaded and how far it has come, so going live keeps nothing on this machine, and needs no IDs.
+
+var errNeverInShadow = errors.New("this network was not founded with --shadow, so it pays already")
+
+// Switch is what going live with a market's file would do.
+type Switch struct {
+	// LiveEpoch is the first paid epoch if the whole file is on the record already. If that has begun, nothing else is set.
+	LiveEpoch uint64
+	Compared  []Compared
+	// Balances is the file's sum, and EpochCost what the hosts that have scores would earn in an epoch.
+	Balances  uint64
+	EpochCost float64
+	// Lockouts are the hosts with scores that could not go on claiming, and LockedShare is their share of that cost.
+	Lockouts    []Lockout
+	LockedShare float64
+
+	now    *pb.GetSettingsResponse
+	hash   []byte
+	orders []*pb.Order
+}
+
+// Objection says why the switch is likely to be a mistake, or returns nil.
+func (s *Switch) Objection() error {
+	switch joined, _ := Turnout(s.Compared, Joined); {
+	case s.LiveEpoch > 0 || s.now.GetShadow().GetLength() > 0: // it was judged when it began
+		return nil
+	case joined == 0:
+		return errors.New("no host of the file has had a claim accepted lately")
+	case s.LockedShare > maxLockedShare:
+		return fmt.Errorf("hosts with %.1f%% of the work could not go on claiming", 100*s.LockedShare)
+	case s.EpochCost > float64(s.Balances):
+		return errors.New("one epoch would pay more than all hosts hold, which looks like a typo in the reward; see `assay params`")
+	}
+	return nil
+}
+
+// wholeWeights returns a file's weights as they are, if the rules can take them so, and otherwise in proportion.
+func wholeWeights(rows []weights.MarketRow) []uint64 {
+	scale, whole := 1.0, make([]uint64, len(rows))
+	largest := slices.MaxFunc(rows, func(a, b weights.MarketRow) int { return cmp.Compare(a.Weight, b.Weight) }).Weight
+	if largest > puzzle.MaxScore || slices.ContainsFunc(rows, func(row weights.MarketRow) bool { return row.Weight != math.Trunc(row.Weight) }) {
+		scale = puzzle.MaxScore / largest
+	}
+	for i, row := range rows {
+		whole[i] = uint64(math.Ceil(row.Weight * scale))
+	}
+	return whole
+}
+
+// listHash stands for a file's rows in any order. It reads no account, so it stays the same after some have closed.
+func listHash(rows []weights.MarketRow, whole []uint64) []byte {
+	hashes := make([][]byte, len(rows))
+	for i, row := range rows {
+		hashes[i] = canon.New("import-row").Text(row.Name).Bytes(row.Key).Uint(row.Balance).Uint(whole[i]).Sum()
+	}
+	slices.SortFunc(hashes, bytes.Compare)
+	return canon.New("import-list").Bytes(slices.Concat(hashes...)).Sum()
+}
+
+// liveEpochOf returns the first paid epoch if a list is on the record whole, or 0 if it can still be loaded.
+func liveEpochOf(now *pb.GetSettingsResponse, hash []byte) (uint64, error) {
+	shadow := now.GetShadow()
+	switch isThis := bytes.Equal(shadow.GetListHash(), hash); {
+	case shadow == nil:
+		return 0, errNeverInShadow
+	case shadow.GetLiveEpoch() > 0 && !isThis:
+		return 0, pb.Refuse(pb.Reason_REASON_CONFLICT, "the network went live in epoch %d with other rows, and nothing of this file is loaded; "+
+			"correct any balance with `assay credit` or `assay debit`", shadow.GetLiveEpoch())
+	case shadow.GetLength() > 0 && !isThis:
+		return 0, pb.Refuse(pb.Reason_REASON_CONFLICT, "another file is being loaded, %d of its %d rows so far, and nothing of this one is; "+
+			"repeat the command with that file, or drop it with `assay go-live --cancel`", now.GetShadowRows(), shadow.GetLength())
+	case isThis && now.GetShadowRows() == shadow.GetLength():
+		return now.GetEpoch().GetNumber() + 1, nil
+	}
+	return shadow.GetLiveEpoch(), nil
+}
+
+// PlanSwitch foresees going live with a market's file. It orders nothing.
+func (o Operator) PlanSwitch(ctx context.Context, rows []weights.MarketRow) (_ *Switch, err error) {
+	whole := wholeWeights(rows)
+	s := &Switch{hash: listHash(rows, whole)}
+	if s.now, err = o.Client.ConfirmSettings(ctx); err != nil {
+		return nil, err
+	}
+	if s.LiveEpoch, err = liveEpochOf(s.now, s.hash); err != nil || !protocol.InShadow(s.now.GetShadow()) {
+		return s, err
+	}
+	m, err := o.readSurvey(ctx, s.now)
+	if err != nil {
+		return nil, err
+	}
+	if s.Compared, err = m.compare(rows); err != nil {
+		return nil, err
+	}
+	list, admissions, err := m.importList(rows, whole)
+	if err != nil {
+		return nil, err
+	}
+	s.foresee(m, list)
+	for some := range slices.Chunk(admissions, protocol.MaxTransfers) {
+		s.orders = append(s.orders, &pb.Order{Transfers: some})
+	}
+	// With all rows loaded, the last is sent again. That voids a cancellation which is still on its way.
+	first := min(s.now.GetShadowRows(), uint32(len(list)-1))
+	for some := range slices.Chunk(list[first:], protocol.MaxTransfers) {
+		s.orders = append(s.orders, &pb.Order{GoLive: &pb.GoLive{ListHash: s.hash, Length: uint32(len(list)), FirstRow: first, Rows: some}})
+		first += uint32(len(some))
+	}
+	return s, nil
+}
+
+// importList returns a file's rows as the record takes them, and the transfers that admit the hosts which have no account yet.
+func (m *survey) importList(rows []weights.MarketRow, whole []uint64) (list []*pb.ImportRow, admissions []*pb.Transfer, _ error) {
+	accounts, err := m.accountsOf(rows)
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, row := range rows {
+		switch {
+		case accounts[i] != nil:
+			row.Key = accounts[i].GetKey()
+		case row.Key == nil:
+			return nil, nil, fmt.Errorf("line %d: no account is named %q: give its key, or delete the row", row.Line, row.Name)
+		default:
+			admissions = append(admissions, &pb.Transfer{Host: row.Key, Name: row.Name})
+		}
+		list = append(list, &pb.ImportRow{Host: row.Key, Balance: row.Balance, Weight: whole[i]})
+	}
+	slices.SortFunc(list, func(a, b *pb.ImportRow) int { return bytes.Compare(a.GetHost(), b.GetHost()) })
+	return list, admissions, nil
+}
+
+// foresee gives the market's accounts their balances, and sees who could claim with them.
+func (s *Switch) foresee(m *survey, list []*pb.ImportRow) {
+	for _, row := range list {
+		s.Balances += row.GetBalance()
+		if a := m.byKey[string(row.GetHost())]; a != nil {
+			a.Balance = row.GetBalance()
+		}
+	}
+	var locked float64
+	for _, name := range protocol.Classes(m.now.GetEpoch()) {
+		class := m.classes[name]
+		for i, cause := range class.causes(class.hosts, class.params) {
+			reward := float64(class.reward(class.hosts[i], class.params))
+			s.EpochCost += reward
+			if cause != "" {
+				s.Lockouts, locked = append(s.Lockouts, Lockout{class.hosts[i], cause}), locked+reward
+			}
+		}
+	}
+	s.LockedShare = locked / max(s.EpochCost, 1)
+}
+
+// GoLive loads the rows of a switch that the record lacks, and returns the first paid epoch. One signing covers all its orders.
+func (o Operator) GoLive(ctx context.Context, s *Switch) (liveEpoch uint64, _ error) {
+	if len(s.orders) == 0 {
+		return s.LiveEpoch, nil
+	}
+	var papers []*pb.Paper
+	for _, order := range s.orders {
+		papers = append(papers, o.paperOf(s.now, order))
+	}
+	if err := o.Sign(ctx, nil, papers...); err != nil {
+		return 0, err
+	}
+	var refusal error
+	for _, order := range s.orders {
+		if _, refusal = o.send(ctx, s.now, order); refusal != nil {
+			break
+		}
+	}
+	if refusal != nil && pb.ReasonOf(refusal) != pb.Reason_REASON_CONFLICT {
+		return 0, refusal
+	}
+	// Another run may have finished this file, begun another or cancelled.
+	now, err := o.Client.ConfirmSettings(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if liveEpoch, err = liveEpochOf(now, s.hash); liveEpoch > 0 || err != nil {
+		return liveEpoch, err
+	}
+	return 0, cmp.Or(refusal, pb.Refuse(pb.Reason_REASON_CONFLICT, "going live was cancelled meanwhile, so the network stays in shadow"))
+}
+
+// CancelSwitch drops the rows that are loaded, and voids any that are on their way.
+func (o Operator) CancelSwitch(ctx context.Context) error {
+	now, err := o.Client.ConfirmSettings(ctx)
+	switch {
+	case err != nil:
+		return err
+	case now.GetShadow() == nil:
+		return errNeverInShadow
+	case !protocol.InShadow(now.GetShadow()):
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the network went live in epoch %d, and that is for good", now.GetShadow().GetLiveEpoch())
+	}
+	_, err = o.give(ctx, now, &pb.Order{GoLive: &pb.GoLive{Cancel: true}})
+	return err
+}
