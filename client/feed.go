@@ -33,11 +33,47 @@ const (
 
 // Feed yields every outcome, every line of every statement and each epoch's books, in one order and once each, a page at a time.
 // A majority of keepers has signed each item at its place, and no one keeper or relay can hold it back.
-// It starts after a cursor, and ends with the books of epoch last, or with 0 never.
+// It starts after a cursor, and ends with the books of epoch last, or with 0 never. It has notices too if the cursor is of a feed that had them.
 //
 // It carries on through outages of any length, so its only errors are that of ctx, and a cursor that is not of this feed.
 // Options.Observe hears of the failures meanwhile.
 func (c *Client) Feed(ctx context.Context, after proof.Cursor, last uint64) iter.Seq2[[]proof.Item, error] {
+	// The cursor's own item comes first, to be compared with it.
+	return c.follow(ctx, &pb.FeedPlace{Epoch: max(after.Epoch, 1), Index: after.Index, WithNotices: after.WithNotices}, after, last)
+}
+
+// FeedFrom is Feed with notices, from the start of an epoch. It reads no earlier one, and fails if this one is later than the open one.
+func (c *Client) FeedFrom(ctx context.Context, epoch, last uint64) iter.Seq2[[]proof.Item, error] {
+	return c.follow(ctx, &pb.FeedPlace{Epoch: max(epoch, 1), WithNotices: true}, proof.Cursor{}, last)
+}
+
+// FeedFromNow is FeedFrom for the open epoch, less the items from before the log's last entry. It fails if epoch last has settled.
+func (c *Client) FeedFromNow(ctx context.Context, last uint64) iter.Seq2[[]proof.Item, error] {
+	return func(yield func([]proof.Item, error) bool) {
+		// The stamp is one keeper's word, and this machine's clock may be wrong. Only both together can make the feed start late.
+		ownNow := time.Now().UnixMilli()
+		open, err := c.Books(ctx, 0)
+		for ; Retryable(err); open, err = c.Books(ctx, 0) {
+			sleep(ctx, feedPause)
+		}
+		if err == nil && last != 0 && last < open.GetEpoch() {
+			err = pb.Refuse(pb.Reason_REASON_TOO_LATE, "epoch %d is settled; the open epoch is %d", last, open.GetEpoch())
+		}
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		isPast := func(i proof.Item) bool { return proof.FeedItemStamp(i.FeedItem) < min(open.GetStamp(), ownNow) }
+		for page, err := range c.FeedFrom(ctx, open.GetEpoch(), last) {
+			page = slices.DeleteFunc(page, isPast)
+			if (len(page) > 0 || err != nil) && !yield(page, err) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) follow(ctx context.Context, start *pb.FeedPlace, after proof.Cursor, last uint64) iter.Seq2[[]proof.Item, error] {
 	last = cmp.Or(last, math.MaxUint64)
 	return func(yield func([]proof.Item, error) bool) {
 		var sources sync.WaitGroup
@@ -45,8 +81,7 @@ func (c *Client) Feed(ctx context.Context, after proof.Cursor, last uint64) iter
 		ctx, stop := context.WithCancelCause(ctx)
 		defer stop(nil)
 		f := &follower{client: c, after: after, pages: make(chan []proof.Item, 1), stop: stop}
-		// The cursor's own item comes first, to be compared with it.
-		f.next.Store(&pb.FeedPlace{Epoch: max(after.Epoch, 1), Index: after.Index})
+		f.next.Store(start)
 		c.keepUpBeside(ctx)
 		sources.Go(func() { f.askOwnServer(ctx) })
 		sources.Go(func() { f.askEachKeeper(ctx) })
@@ -129,7 +164,7 @@ func (c *Client) feedPages(ctx context.Context, from *pb.FeedPlace, size, count 
 		defer cancel()
 		pages, asked := make([][]proof.Item, count), make([]chan error, count)
 		for i := range pages {
-			source, place := c, &pb.FeedPlace{Epoch: from.GetEpoch(), Index: from.GetIndex() + uint64(i*size)}
+			source, place := c, &pb.FeedPlace{Epoch: from.GetEpoch(), Index: from.GetIndex() + uint64(i*size), WithNotices: from.GetWithNotices()}
 			if i > 0 {
 				source = c.unobserved() // the epoch may not be that long
 			}
@@ -191,7 +226,11 @@ func (f *follower) checkPlace(ctx context.Context) {
 		return false, err
 	}
 	denied, err := confirm(ctx, f.client, denies, need[bool]{gist: strconv.FormatBool})
-	if err == nil && denied {
+	switch {
+	case err != nil || !denied:
+	case f.after == proof.Cursor{} && request.GetFrom().GetIndex() == 0:
+		f.stop(pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this network has not reached epoch %d", request.GetFrom().GetEpoch()))
+	default:
 		f.stop(pb.Refuse(pb.Reason_REASON_NOT_FOUND, "the cursor is of another network or history: this feed has no item %d in epoch %d",
 			request.GetFrom().GetIndex(), request.GetFrom().GetEpoch()))
 	}

@@ -1,9 +1,11 @@
 package proof
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/support/canon"
@@ -26,13 +28,24 @@ func FeedItemHash(network []byte, item *pb.FeedItem) []byte {
 		return protocol.LinesHash(network, []*pb.Line{kind.Line})
 	case *pb.FeedItem_Books:
 		return protocol.MessageHash("books", network, kind.Books)
+	case *pb.FeedItem_Notice:
+		return protocol.MessageHash("notice", network, kind.Notice)
 	}
 	return nil
 }
 
+// FeedItemStamp returns an item's record time. It never falls along the feed.
+func FeedItemStamp(item *pb.FeedItem) int64 {
+	return cmp.Or(item.GetFact().GetStamp(), item.GetLine().GetStamp(), item.GetNotice().GetStamp(), item.GetBooks().GetStamp())
+}
+
 // FeedMessage returns what keepers sign together for a page of the feed, given its items' hashes end to end.
 func FeedMessage(network []byte, from *pb.FeedPlace, hashes []byte) []byte {
-	sum := canon.New("feed").Bytes(network).Uint(from.GetEpoch()).Uint(from.GetIndex()).SumAfter(hashes)
+	tag := "feed"
+	if from.GetWithNotices() {
+		tag = "feed-with-notices"
+	}
+	sum := canon.New(tag).Bytes(network).Uint(from.GetEpoch()).Uint(from.GetIndex()).SumAfter(hashes)
 	return sum[:]
 }
 
@@ -49,7 +62,7 @@ func VerifyFeed(network *pb.Network, from *pb.FeedPlace, page *pb.GetFeedRespons
 		if hash == nil {
 			return nil, errors.New("an item is of a kind that this program does not know")
 		}
-		items[i] = Item{item, Cursor{Epoch: place.GetEpoch(), Index: place.GetIndex(), Check: [checkSize]byte(hash)}}
+		items[i] = Item{item, Cursor{Epoch: place.GetEpoch(), Index: place.GetIndex(), Check: [checkSize]byte(hash), WithNotices: from.GetWithNotices()}}
 		hashes, place = append(hashes, hash...), items[i].Next()
 	}
 	if err := beacon.Verify(network.GetGroupKey(), FeedMessage(id, from, hashes), page.GetSignature()); err != nil {
@@ -67,22 +80,33 @@ type Item struct {
 // Next returns the place of the item that follows.
 func (i Item) Next() *pb.FeedPlace {
 	if i.GetBooks() != nil {
-		return &pb.FeedPlace{Epoch: i.Cursor.Epoch + 1}
+		return &pb.FeedPlace{Epoch: i.Cursor.Epoch + 1, WithNotices: i.Cursor.WithNotices}
 	}
-	return &pb.FeedPlace{Epoch: i.Cursor.Epoch, Index: i.Cursor.Index + 1}
+	return &pb.FeedPlace{Epoch: i.Cursor.Epoch, Index: i.Cursor.Index + 1, WithNotices: i.Cursor.WithNotices}
 }
 
 const checkSize = 4
+
+// noticesMark ends the cursors of the feed with notices.
+const noticesMark = "-n"
 
 // Cursor names one item of the feed. The zero Cursor stands before the first.
 type Cursor struct {
 	Epoch, Index uint64
 	// Check is the start of the item's hash, so that a cursor of another network or history is noticed.
 	Check [checkSize]byte
+	// WithNotices says which of the two feeds it is of.
+	WithNotices bool
 }
 
 // String returns a text that sorts in the feed's order.
-func (c Cursor) String() string { return fmt.Sprintf("%010d-%010d-%x", c.Epoch, c.Index, c.Check[:]) }
+func (c Cursor) String() string {
+	text := fmt.Sprintf("%010d-%010d-%x", c.Epoch, c.Index, c.Check[:])
+	if c.WithNotices {
+		text += noticesMark
+	}
+	return text
+}
 
 // ParseCursor reads what String returns. An empty text is the zero Cursor.
 func ParseCursor(text string) (c Cursor, _ error) {
@@ -92,6 +116,7 @@ func ParseCursor(text string) (c Cursor, _ error) {
 	var check []byte
 	_, err := fmt.Sscanf(text, "%d-%d-%x", &c.Epoch, &c.Index, &check)
 	copy(c.Check[:], check)
+	c.WithNotices = strings.HasSuffix(text, noticesMark)
 	if err != nil || c.Epoch == 0 || c.String() != text {
 		return Cursor{}, fmt.Errorf("%.80q is not the cursor of an item of the feed", text)
 	}

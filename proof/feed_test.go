@@ -17,6 +17,10 @@ func TestEveryFieldOfAFeedItemIsSigned(t *testing.T) {
 	fill = func(m protoreflect.Message) {
 		for i := range m.Descriptor().Fields().Len() {
 			field := m.Descriptor().Fields().Get(i)
+			if field.IsList() {
+				fill(m.Mutable(field).List().AppendMutable().Message())
+				continue
+			}
 			if field.Message() != nil {
 				fill(m.Mutable(field).Message())
 				continue
@@ -36,13 +40,13 @@ func TestEveryFieldOfAFeedItemIsSigned(t *testing.T) {
 
 func TestCursorsSortAsTextAndOnlyTheirOwnFormIsRead(t *testing.T) {
 	var last string
-	for _, c := range []proof.Cursor{{Epoch: 9, Index: 9, Check: [4]byte{255}}, {Epoch: 9, Index: 10}, {Epoch: 10}} {
+	for _, c := range []proof.Cursor{{Epoch: 9, Index: 9, Check: [4]byte{255}}, {Epoch: 9, Index: 10}, {Epoch: 10, WithNotices: true}, {Epoch: 11}} {
 		if read, err := proof.ParseCursor(c.String()); err != nil || read != c || c.String() <= last {
 			t.Errorf("%v follows %s, and is read as %v: %v", c, last, read, err)
 		}
 		last = c.String()
 	}
-	for _, text := range []string{"7", "1-2-00000000", last + "00", last[:len(last)-2], last + " ", proof.Cursor{}.String()} {
+	for _, text := range []string{"7", "1-2-00000000", last + "00", last[:len(last)-2], last + " ", last + "-n-n", proof.Cursor{}.String()} {
 		if _, err := proof.ParseCursor(text); err == nil {
 			t.Errorf("%q is read", text)
 		}

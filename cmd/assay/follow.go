@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"strconv"
 	"sync"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func init() { root.AddCommand(followCommand()) }
@@ -26,26 +30,30 @@ func followCommand() *cobra.Command {
 		Short: "Print every outcome and every change to anyone's funds, verified and in one order",
 		Long: `Print every outcome, every line of every statement, and each epoch's books, from the first epoch on and then as
 they are made. A majority of keepers has signed each item at its place. It waits out any outage.
-To go on after a stop, give the cursor of the last item that you have.`,
-		Example: "  assay follow --json --cursor 0000000012-0000000345-1a2b3c4d",
+To go on after a stop, give the cursor of the last item that you have.
+
+With --from it reads no earlier history, and also prints bans, leases, changes of settings and the head of each
+epoch's weights. Its cursors go on with that feed.`,
+		Example: "  assay follow --from now\n  assay follow --json --cursor 0000000012-0000000345-1a2b3c4d",
 		Args:    cobra.NoArgs,
 	}
 	network, asJSON := networkFlag(cmd), jsonFlag(cmd)
 	cursor := cmd.Flags().String("cursor", "", "start after the item with this `cursor`; an empty one starts with the first item")
+	from := cmd.Flags().String("from", "", "unless there is a cursor, start with this `epoch`, or now")
 	last := cmd.Flags().Uint64("to", 0, "end with the books of this `epoch`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		after, err := proof.ParseCursor(*cursor)
-		if err != nil {
-			return err
-		}
 		c, err := network.connectToShow(client.Options{Observe: failureReporter(cmd)})
 		if err != nil {
 			return err
 		}
 		defer c.Close()
+		feed, err := chooseFeed(cmd.Context(), c, *cursor, *from, *last)
+		if err != nil {
+			return err
+		}
 		const bufferBytes = 64 << 10
 		out := bufio.NewWriterSize(cmd.OutOrStdout(), bufferBytes)
-		for page, err := range c.Feed(cmd.Context(), after, *last) {
+		for page, err := range feed {
 			if err != nil {
 				return err
 			}
@@ -56,6 +64,22 @@ To go on after a stop, give the cursor of the last item that you have.`,
 		return nil
 	}
 	return cmd
+}
+
+// chooseFeed lets a cursor outrank --from, so that a program can give both at each start.
+func chooseFeed(ctx context.Context, c *client.Client, cursor, from string, last uint64) (iter.Seq2[[]proof.Item, error], error) {
+	first, notNumber := strconv.ParseUint(from, 10, 63)
+	switch {
+	case (notNumber != nil || first == 0) && from != "" && from != "now":
+		return nil, fmt.Errorf("--from takes the number of an epoch, or now; not %.40q", from)
+	case cursor != "" || from == "":
+		after, err := proof.ParseCursor(cursor)
+		return c.Feed(ctx, after, last), err
+	case from == "now":
+		return c.FeedFromNow(ctx, last), nil
+	}
+	span := epochSpan{first, last}
+	return c.FeedFrom(ctx, first, last), span.check()
 }
 
 // failureReporter says now and then why a command that never gives up prints nothing.
@@ -99,10 +123,29 @@ func describeItem(item proof.Item) string {
 			return o.Outcome
 		}
 		return fmt.Sprintf("%s, with a score of %d: %s", o.Outcome, o.Score, o.Host)
+	case item.GetNotice() != nil:
+		return describeNotice(item.GetNotice())
 	case item.GetLine() != nil:
 		c := results.NewChange(item.GetLine())
 		return fmt.Sprintf("%s %+d, to a total of %d: %s %s", c.Kind, c.Amount, c.Total, c.Host, c.Name)
 	}
 	b := results.NewBooks(item.GetBooks(), nil)
 	return fmt.Sprintf("books: credited %s, debited %s, rewarded %s, fees %s, burnt %s, held %d", b.Credited, b.Debited, b.Rewarded, b.Fees, b.Burnt, b.Held)
+}
+
+func describeNotice(n *pb.Notice) string {
+	account := fmt.Sprintf("%x %s", n.GetHost(), n.GetName())
+	switch settings := n.GetSettings(); {
+	case n.GetBan() != nil:
+		return fmt.Sprintf("banned %s: %s", protocol.BanTerms(n.GetBan()), account)
+	case n.GetUnban():
+		return "unbanned: " + account
+	case n.GetWeights() != nil:
+		return fmt.Sprintf("weights for epoch %d: %d rows under the root %x", n.GetEpoch()+1, n.GetWeights().GetRows(), n.GetWeights().GetRoot())
+	case settings.GetParams() != nil:
+		return fmt.Sprintf("settings of class %s from epoch %d: %v", protocol.ClassName(settings.GetClass()), settings.GetFromEpoch(), settings.GetParams())
+	case settings != nil:
+		return fmt.Sprintf("class %s is retired from epoch %d", settings.GetClass(), settings.GetFromEpoch())
+	}
+	return fmt.Sprintf("leased up to epoch %d: %s", n.GetLeasedUntil(), account)
 }

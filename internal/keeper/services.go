@@ -134,6 +134,7 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	mux.HandleFunc("GET "+prover.PeerPath, k.prover.PeerHandler)
 	mux.HandleFunc("GET "+prover.LinesPeerPath, k.prover.LinesPeerHandler)
 	mux.HandleFunc("GET "+prover.FeedPeerPath, k.prover.FeedPeerHandler)
+	mux.HandleFunc("GET "+prover.FeedNoticesPeerPath, k.prover.FeedPeerHandler)
 	return err
 }
 

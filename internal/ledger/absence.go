@@ -46,14 +46,15 @@ func (s *state) needLeasedAccounts(o *pb.Order) error {
 	return nil
 }
 
-func (l *Ledger) lease(leases []*pb.Lease) {
-	for _, lease := range leases {
+func (l *Ledger) lease(o *pb.Order) {
+	for _, lease := range o.GetLeases() {
 		until := protocol.FirstNotBegun(l.summary) + lease.GetEpochs() - 1
 		host := l.bank.of(lease.GetHost())
 		l.remember(host)
 		host.changeAbsence(func(a *pb.Absence) {
 			if lease.GetEpochs() > 0 || until < a.GetLeasedUntil() {
 				a.LeasedUntil = until
+				l.notify(o.GetId(), leaseNotice(host, until))
 			}
 		})
 	}

@@ -86,14 +86,18 @@ func (l *Ledger) orderBans(o *pb.Order) {
 	for _, ordered := range o.GetBans() {
 		a := l.bank.of(ordered.GetKey())
 		from := cmp.Or(a.ban().GetFromEpoch(), protocol.FirstNotBegun(l.summary))
-		l.setBan(a, &pb.Ban{Reason: ordered.GetReason(), Until: ordered.GetUntil(), FromEpoch: from})
+		l.setBan(o, a, &pb.Ban{Reason: ordered.GetReason(), Until: ordered.GetUntil(), FromEpoch: from})
 	}
 	for _, key := range o.GetUnbans() {
-		l.setBan(l.bank.of(key), nil)
+		l.setBan(o, l.bank.of(key), nil)
 	}
 }
 
-func (l *Ledger) setBan(a *account, ban *pb.Ban) {
+func (l *Ledger) setBan(o *pb.Order, a *account, ban *pb.Ban) {
+	if proto.Equal(a.ban(), ban) {
+		return
+	}
+	l.notify(o.GetId(), banNotice(a, ban))
 	l.remember(a)
 	a.change(func(h *holding) { h.ban = ban })
 }

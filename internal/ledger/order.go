@@ -80,12 +80,15 @@ func (s *state) checkParams(o *pb.Order) error {
 }
 
 func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
+	if o.GetParams() != nil || o.GetRetireClass() {
+		defer l.notifyOfSettings(o.GetId(), l.settings())
+	}
 	l.orders = append(l.orders, past)
 	l.bank.orders.add(Summarize(o, past, l.now))
 	l.indexOrder(past) // guard: remember-order
 	l.governPayouts(o)
 	l.transfer(o, past.GetShort())
-	l.lease(o.GetLeases())
+	l.lease(o)
 	l.orderBans(o)
 	l.orderBackups(o)
 	l.setGrants(o)

@@ -44,6 +44,7 @@ func (l *Ledger) settle() (Record, error) {
 		l.countWaits(next)
 		l.dropEndedTokens(next)
 		l.dropEndedBan(next)
+		l.notifyOfEndings(a, next)
 		if l.keeps(next) || l.inShadow() {
 			accounts = append(accounts, next)
 		}

@@ -37,6 +37,7 @@ const (
 	sectionLines     = 'l' // host key and place: a booked Line without its epoch and host
 	sectionLineNames = 'm' // a name that only lines have: HostRecord with only the key
 	sectionNames     = 'n' // host name: HostRecord with only the key
+	sectionNotices   = 'o' // from rules 7 on, place: Notice
 	sectionPrevious  = 'p' // from rules 4 on, one row: the Checkpoint before, with only its stamp and previous hash
 	sectionSeats     = 's' // host key: Account with only the name, weight and class
 )
@@ -155,7 +156,8 @@ func (w *writer) index(epoch ledger.Record) {
 		position, _ := epoch.Claimant(claim)
 		w.put(numberKey(sectionClaims, uint64(claim)), &pb.HostRecord{Key: epoch.Key(position)})
 	}
-	if today, isToday := epoch.(*ledger.View); isToday {
+	today, isToday := epoch.(*ledger.View)
+	if isToday {
 		w.putDigest(today)
 	}
 	layout := uint64(layoutWithoutLines)
@@ -178,6 +180,9 @@ func (w *writer) index(epoch ledger.Record) {
 		w.putLines(view.Booked(), view.Name)
 	}
 	w.putNames(sectionNames, names)
+	if isToday {
+		w.putNotices(today)
+	}
 	if before := epoch.Before(); protocol.RulesOf(summary) >= protocol.Version4 {
 		w.put([]byte{sectionPrevious}, &pb.Checkpoint{Stamp: before.GetStamp(), PreviousHash: before.GetPreviousHash()})
 	}

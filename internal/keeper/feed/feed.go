@@ -1,4 +1,4 @@
-// Package feed puts all facts and lines into one order, which is the same on every keeper, and while an epoch is open
+// Package feed puts all facts, lines and notices into one order, which is the same on every keeper, and while an epoch is open
 // as once it is stored. Its files are only a cache. journal/feed.md has the other designs.
 package feed
 
@@ -45,14 +45,21 @@ type Record interface {
 type Feed struct {
 	network []byte
 	record  Record
-	open    openEpoch
-	settled *lru.Cache[uint64, epochItems]
+	// open is by whether the feed has notices.
+	open    map[bool]*openEpoch
+	settled *lru.Cache[volume, epochItems]
 	files   *files
 	// runLines is how many lines are sorted in memory. An epoch with more is large.
 	runLines int
 	// loading lets one epoch be read from the store at a time, which bounds the cores and memory that all clients can take.
 	// Epochs in a bucket have their own turn, so that a slow one holds up no reader of the others.
 	loading, fetching *admit.Gate
+}
+
+// volume names one epoch of one of the two feeds.
+type volume struct {
+	epoch       uint64
+	withNotices bool
 }
 
 // epochItems are those of one epoch, in memory or in a file.
@@ -65,11 +72,11 @@ type epochItems interface {
 // New returns the feed of the network with the given ID. It takes over its Folder in a data folder.
 func New(network []byte, record Record, data disk.FS) (*Feed, error) {
 	const runLines = 1 << 15
-	settled, _ := lru.New[uint64, epochItems](keptEpochs + 1) // it refuses only a size below 1
-	served, _ := lru.New[uint64, prefix](keptEpochs)
+	settled, _ := lru.New[volume, epochItems](keptEpochs + 1) // it refuses only a size below 1
+	open := map[bool]*openEpoch{false: newOpenEpoch(false), true: newOpenEpoch(true)}
 	files, err := openFiles(data)
 	return &Feed{
-		network: network, record: record, open: openEpoch{served: served}, settled: settled, files: files, runLines: runLines,
+		network: network, record: record, open: open, settled: settled, files: files, runLines: runLines,
 		loading: admit.NewGate(1), fetching: admit.NewGate(1),
 	}, err
 }
@@ -115,7 +122,8 @@ func (f *Feed) Read(ctx context.Context, q Query) (*Page, error) {
 	from, size := q.From, q.Size
 	page, index := &Page{onLoad: q.OnLoad}, from.GetIndex()
 	for number := from.GetEpoch(); page.Len() < size && number-from.GetEpoch() < proof.MaxFeedEpochs; number++ {
-		items, open, err := f.epoch(ctx, number, page)
+		v := volume{number, from.GetWithNotices()}
+		items, open, err := f.epoch(ctx, v, page)
 		if err != nil {
 			return page, err
 		}
@@ -127,7 +135,7 @@ func (f *Feed) Read(ctx context.Context, q Query) (*Page, error) {
 			return page, err
 		}
 		if err := items.copyTo(page, index, index+count); err != nil {
-			f.drop(number)
+			f.drop(v)
 			return page, err
 		}
 		if open {
@@ -138,22 +146,23 @@ func (f *Feed) Read(ctx context.Context, q Query) (*Page, error) {
 	return page, nil
 }
 
-func (f *Feed) epoch(ctx context.Context, number uint64, page *Page) (_ epochItems, open bool, _ error) {
-	view := f.record.View()
+func (f *Feed) epoch(ctx context.Context, v volume, page *Page) (_ epochItems, open bool, _ error) {
+	number, view := v.epoch, f.record.View()
 	if number > view.Number() {
 		return nil, false, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "epoch %d has not begun; the open epoch is %d", number, view.Number())
 	}
 	if number == view.Number() {
-		if items, open, err := f.open.read(f.network, view); open {
+		if items, open, err := f.open[v.withNotices].read(f.network, view); open {
 			return &items, true, err
 		}
 	}
-	items, err := f.settledEpoch(ctx, number, page)
+	items, err := f.settledEpoch(ctx, v, page)
 	return items, false, err
 }
 
-func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (epochItems, error) {
-	if items, kept := f.settled.Get(number); kept {
+func (f *Feed) settledEpoch(ctx context.Context, v volume, page *Page) (epochItems, error) {
+	number := v.epoch
+	if items, kept := f.settled.Get(v); kept {
 		return items, nil
 	}
 	// Only the store has all lines of an epoch of earlier rules.
@@ -173,18 +182,18 @@ func (f *Feed) settledEpoch(ctx context.Context, number uint64, page *Page) (epo
 		return nil, err
 	}
 	defer turn.Leave()
-	if items, kept := f.settled.Get(number); kept {
+	if items, kept := f.settled.Get(v); kept {
 		return items, nil
 	}
 	if page.onLoad != nil {
 		page.onLoad(number)
 	}
-	items, err := f.load(number)
+	items, err := f.load(v)
 	if err != nil {
 		return nil, err
 	}
 	page.Loaded += items.len()
-	f.settled.Add(number, items)
+	f.settled.Add(v, items)
 	f.evict()
 	return items, nil
 }
@@ -209,9 +218,9 @@ func (f *Feed) keepsTooMuch() bool {
 }
 
 // drop has an epoch loaded again by its next reader.
-func (f *Feed) drop(number uint64) {
-	items, _ := f.settled.Peek(number)
-	if large, inFile := items.(*file); f.settled.Remove(number) && inFile {
+func (f *Feed) drop(v volume) {
+	items, _ := f.settled.Peek(v)
+	if large, inFile := items.(*file); f.settled.Remove(v) && inFile {
 		large.remove()
 	}
 }

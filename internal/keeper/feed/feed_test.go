@@ -76,7 +76,7 @@ func (r *reader) catchUp(t *testing.T, size uint64) {
 	for page := get(r.Read(t.Context(), Query{From: r.next, Size: size})); page.Len() > 0; page = get(r.Read(t.Context(), Query{From: r.next, Size: size})) {
 		var hashes []byte
 		for _, item := range get(page.Decode()).GetItems() {
-			r.next = proof.Item{FeedItem: item, Cursor: proof.Cursor{Epoch: r.next.GetEpoch(), Index: r.next.GetIndex()}}.Next()
+			r.next = proof.Item{FeedItem: item, Cursor: proof.Cursor{Epoch: r.next.GetEpoch(), Index: r.next.GetIndex(), WithNotices: r.next.GetWithNotices()}}.Next()
 			r.items, hashes = append(r.items, item), append(hashes, proof.FeedItemHash(r.network, item)...)
 		}
 		if page.Len() > size || !bytes.Equal(hashes, page.Hashes) {
@@ -229,11 +229,11 @@ func TestPagesAreBoundedAndPlacesPastTheEndRefused(t *testing.T) {
 func TestTwoEpochsAreKeptHoweverLarge(t *testing.T) {
 	f := get(New(nil, nil, memdisk.New()))
 	large := &sequence{encoded: make([]byte, 0, keptBytes+1)}
-	f.settled.Add(1, new(sequence))
-	f.settled.Add(2, large)
-	f.settled.Add(3, large)
+	f.settled.Add(volume{epoch: 1}, new(sequence))
+	f.settled.Add(volume{epoch: 2}, large)
+	f.settled.Add(volume{epoch: 3}, large)
 	f.evict()
-	if kept := f.settled.Keys(); !slices.Equal(kept, []uint64{2, 3}) {
+	if kept := f.settled.Keys(); !slices.Equal(kept, []volume{{epoch: 2}, {epoch: 3}}) {
 		t.Errorf("epochs %v are kept", kept)
 	}
 }

@@ -13,19 +13,24 @@ import (
 
 // contents is what a settled epoch has for the feed, beside its lines.
 type contents struct {
-	facts []*pb.Fact
-	books *pb.Books
+	facts   []*pb.Fact
+	books   *pb.Books
+	notices []*pb.Notice
 }
 
 // load puts a settled epoch in order: in memory, or in a file if it is large.
-func (f *Feed) load(number uint64) (epochItems, error) {
+func (f *Feed) load(v volume) (epochItems, error) {
 	lines := &sorter{files: f.files, runLines: f.runLines}
 	defer lines.close()
-	c, err := f.read(number, lines.add)
+	c, err := f.read(v.epoch, lines.add)
 	if err != nil {
 		return nil, err
 	}
-	all := beginningWith(f.open.servedOf(number), number, encode(f.network, interleave(c.facts, lines.sorted, c.books)))
+	items := interleave(c.facts, lines.sorted, c.books)
+	if v.withNotices {
+		items = withNotices(items, c.notices)
+	}
+	all := beginningWith(f.open[v.withNotices].servedOf(v.epoch), v.epoch, encode(f.network, items))
 	if len(lines.written) > 0 {
 		return f.files.write(all)
 	}
@@ -49,7 +54,7 @@ func (f *Feed) read(number uint64, take func(*pb.Line)) (contents, error) {
 	for key := range keys {
 		settled.EachLine(key, take)
 	}
-	return contents{settled.Facts(), settled.Figures().GetBooks()}, nil
+	return contents{settled.Facts(), settled.Figures().GetBooks(), andWeights(settled.Notices(), settled.Summary())}, nil
 }
 
 func (f *Feed) readStored(number uint64, take func(*pb.Line)) (contents, error) {
@@ -65,8 +70,12 @@ func (f *Feed) readStored(number uint64, take func(*pb.Line)) (contents, error) 
 	if err := store.EachLine(number, take); err != nil {
 		return contents{}, err
 	}
+	notices, err := store.Notices(number)
+	if err != nil {
+		return contents{}, err
+	}
 	figures, err := store.Figures(number)
-	return contents{facts, figures.GetBooks()}, err
+	return contents{facts, figures.GetBooks(), andWeights(notices, epoch.Summary())}, err
 }
 
 // beginningWith ends a settled epoch's items with an error unless they begin with all that it gave while it was open.

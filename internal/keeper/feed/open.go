@@ -16,18 +16,24 @@ import (
 
 // openEpoch is the open epoch's sequence, as far as it has been asked for.
 type openEpoch struct {
-	mu sync.Mutex
+	withNotices bool
+	mu          sync.Mutex
 	progress
 	// served has what earlier epochs gave while they were open.
 	served *lru.Cache[uint64, prefix]
 }
 
+func newOpenEpoch(withNotices bool) *openEpoch {
+	served, _ := lru.New[uint64, prefix](keptEpochs) // it refuses only a size below 1
+	return &openEpoch{withNotices: withNotices, served: served}
+}
+
 type progress struct {
 	number   uint64
 	sequence sequence
-	// facts and lines count those of the ledger that the sequence has, and linesOf each account's.
-	facts, lines int
-	linesOf      map[protocol.Key]uint32
+	// facts, lines and notices count those of the ledger that the sequence has, and linesOf each account's.
+	facts, lines, notices int
+	linesOf               map[protocol.Key]uint32
 }
 
 // read returns the items of a view's epoch whose places are sure: a later entry may have the
@@ -47,7 +53,13 @@ func (o *openEpoch) read(network []byte, view *ledger.View) (_ sequence, open bo
 	}
 	facts, booked := stampedBefore(view.Facts(), o.facts, view.Now()), stampedBefore(view.BookedSoFar(), o.lines, view.Now())
 	o.facts, o.lines = o.facts+len(facts), o.lines+len(booked)
-	err := o.sequence.extend(encode(network, interleave(facts, o.numbered(booked), nil)))
+	items := interleave(facts, o.numbered(booked), nil)
+	if o.withNotices {
+		notices := stampedBefore(view.Notices(), o.notices, view.Now())
+		o.notices += len(notices)
+		items = withNotices(items, notices)
+	}
+	err := o.sequence.extend(encode(network, items))
 	if err != nil {
 		o.progress = progress{}
 	}

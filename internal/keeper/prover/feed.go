@@ -12,8 +12,11 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// FeedPeerPath is where the peer port must serve FeedPeerHandler.
-const FeedPeerPath = "/cosign-feed/1"
+// The peer port must serve FeedPeerHandler at both paths. At the first, a keeper of version 6 would sign the wrong feed for one with notices.
+const (
+	FeedPeerPath        = "/cosign-feed/1"
+	FeedNoticesPeerPath = "/cosign-feed-with-notices/1"
+)
 
 // feedQuery names a page to another keeper.
 const feedQuery = "epoch=%d&index=%d&items=%d"
@@ -30,7 +33,8 @@ func (p *Prover) GetFeed(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeed
 	size := uint64(min(cmp.Or(r.GetPageSize(), proof.MaxFeedItems), proof.MaxFeedItems))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	page, err := p.Feed(ctx, feed.Query{From: from, Size: size, OnLoad: func(epoch uint64) { p.havePeersLoad(ctx, epoch) }}, 1)
+	onLoad := func(epoch uint64) { p.havePeersLoad(ctx, &pb.FeedPlace{Epoch: epoch, WithNotices: from.GetWithNotices()}) }
+	page, err := p.Feed(ctx, feed.Query{From: from, Size: size, OnLoad: onLoad}, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -50,25 +54,29 @@ func (p *Prover) GetFeed(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeed
 }
 
 // havePeersLoad lets the others load an epoch while this keeper does, and not only once they are asked to sign.
-func (p *Prover) havePeersLoad(ctx context.Context, epoch uint64) {
+func (p *Prover) havePeersLoad(ctx context.Context, start *pb.FeedPlace) {
 	for _, k := range p.Record.Roster().GetKeepers() {
 		if k.GetId() != p.ID {
 			// A failure shows when the page is signed.
 			go func() {
-				_ = peer.Get(ctx, p.Peers, k.GetId(), feedPath(&pb.FeedPlace{Epoch: epoch}, 0), new(pb.Cosignature))
+				_ = peer.Get(ctx, p.Peers, k.GetId(), feedPath(start, 0), new(pb.Cosignature))
 			}()
 		}
 	}
 }
 
 func feedPath(from *pb.FeedPlace, items uint64) string {
-	return FeedPeerPath + "?" + fmt.Sprintf(feedQuery, from.GetEpoch(), from.GetIndex(), items)
+	path := FeedPeerPath
+	if from.GetWithNotices() {
+		path = FeedNoticesPeerPath
+	}
+	return path + "?" + fmt.Sprintf(feedQuery, from.GetEpoch(), from.GetIndex(), items)
 }
 
 // FeedPeerHandler signs this keeper's own copy of a page. It is told only where that starts and ends.
 // A page of no items only has its epoch loaded.
 func (p *Prover) FeedPeerHandler(w http.ResponseWriter, r *http.Request) {
-	from, items := new(pb.FeedPlace), uint64(0)
+	from, items := &pb.FeedPlace{WithNotices: r.URL.Path == FeedNoticesPeerPath}, uint64(0)
 	_, err := fmt.Sscanf(r.URL.RawQuery, feedQuery, &from.Epoch, &from.Index, &items)
 	if err != nil || from.GetEpoch() == 0 || items > proof.MaxFeedItems {
 		http.Error(w, "give an epoch, an index and a number of items", http.StatusBadRequest)

@@ -45,6 +45,8 @@ func NewItem(item proof.Item) any {
 			label
 			Outcome
 		}{label{cursor, "outcome"}, NewOutcome(item.GetFact())}
+	case item.GetNotice() != nil:
+		return newNotice(cursor, item.GetNotice())
 	case item.GetLine() != nil:
 		return struct {
 			label

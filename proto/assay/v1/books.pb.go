@@ -389,7 +389,9 @@ type FeedPlace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Counts the epoch's items from 0.
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The place is in the feed that has notices too, whose indexes differ.
+	WithNotices   bool `protobuf:"varint,70800,opt,name=with_notices,json=withNotices,proto3" json:"with_notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,253 @@ func (x *FeedPlace) GetIndex() uint64 {
 	return 0
 }
 
+func (x *FeedPlace) GetWithNotices() bool {
+	if x != nil {
+		return x.WithNotices
+	}
+	return false
+}
+
+// A change that is neither an outcome nor a line. Only epochs of rules 7 and later have any.
+type Notice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Stamp int64                  `protobuf:"varint,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The ID of the order that made it. Empty if the settlement did.
+	Order string `protobuf:"bytes,3,opt,name=order,proto3" json:"order,omitempty"`
+	// The account of a ban or a lease.
+	Host []byte `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	Name string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Notice_Ban
+	//	*Notice_Unban
+	//	*Notice_LeasedUntil
+	//	*Notice_Settings
+	//	*Notice_Weights
+	Kind          isNotice_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_assay_v1_books_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_books_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Notice) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Notice) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Notice) GetOrder() string {
+	if x != nil {
+		return x.Order
+	}
+	return ""
+}
+
+func (x *Notice) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *Notice) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Notice) GetKind() isNotice_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Notice) GetBan() *Ban {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Ban); ok {
+			return x.Ban
+		}
+	}
+	return nil
+}
+
+func (x *Notice) GetUnban() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Unban); ok {
+			return x.Unban
+		}
+	}
+	return false
+}
+
+func (x *Notice) GetLeasedUntil() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_LeasedUntil); ok {
+			return x.LeasedUntil
+		}
+	}
+	return 0
+}
+
+func (x *Notice) GetSettings() *ClassSettings {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Settings); ok {
+			return x.Settings
+		}
+	}
+	return nil
+}
+
+func (x *Notice) GetWeights() *WeightsHead {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Weights); ok {
+			return x.Weights
+		}
+	}
+	return nil
+}
+
+type isNotice_Kind interface {
+	isNotice_Kind()
+}
+
+type Notice_Ban struct {
+	// It replaces any earlier one.
+	Ban *Ban `protobuf:"bytes,6,opt,name=ban,proto3,oneof"`
+}
+
+type Notice_Unban struct {
+	// The account's ban is lifted, or has ended.
+	Unban bool `protobuf:"varint,7,opt,name=unban,proto3,oneof"`
+}
+
+type Notice_LeasedUntil struct {
+	// The last epoch of the host's lease, in place of any earlier one.
+	LeasedUntil uint64 `protobuf:"varint,8,opt,name=leased_until,json=leasedUntil,proto3,oneof"`
+}
+
+type Notice_Settings struct {
+	Settings *ClassSettings `protobuf:"bytes,9,opt,name=settings,proto3,oneof"`
+}
+
+type Notice_Weights struct {
+	// An epoch's last notice.
+	Weights *WeightsHead `protobuf:"bytes,10,opt,name=weights,proto3,oneof"`
+}
+
+func (*Notice_Ban) isNotice_Kind() {}
+
+func (*Notice_Unban) isNotice_Kind() {}
+
+func (*Notice_LeasedUntil) isNotice_Kind() {}
+
+func (*Notice_Settings) isNotice_Kind() {}
+
+func (*Notice_Weights) isNotice_Kind() {}
+
+// All settings of a class from an epoch on.
+type ClassSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the main class.
+	Class     string `protobuf:"bytes,1,opt,name=class,proto3" json:"class,omitempty"`
+	FromEpoch uint64 `protobuf:"varint,2,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	// Absent if the class is retired.
+	Params        *Params `protobuf:"bytes,3,opt,name=params,proto3" json:"params,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClassSettings) Reset() {
+	*x = ClassSettings{}
+	mi := &file_assay_v1_books_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClassSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClassSettings) ProtoMessage() {}
+
+func (x *ClassSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_books_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClassSettings.ProtoReflect.Descriptor instead.
+func (*ClassSettings) Descriptor() ([]byte, []int) {
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ClassSettings) GetClass() string {
+	if x != nil {
+		return x.Class
+	}
+	return ""
+}
+
+func (x *ClassSettings) GetFromEpoch() uint64 {
+	if x != nil {
+		return x.FromEpoch
+	}
+	return 0
+}
+
+func (x *ClassSettings) GetParams() *Params {
+	if x != nil {
+		return x.Params
+	}
+	return nil
+}
+
 // One item of the feed. It never changes, and neither does its place.
 type FeedItem struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -446,6 +695,7 @@ type FeedItem struct {
 	//	*FeedItem_Fact
 	//	*FeedItem_Line
 	//	*FeedItem_Books
+	//	*FeedItem_Notice
 	Kind          isFeedItem_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -453,7 +703,7 @@ type FeedItem struct {
 
 func (x *FeedItem) Reset() {
 	*x = FeedItem{}
-	mi := &file_assay_v1_books_proto_msgTypes[5]
+	mi := &file_assay_v1_books_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +715,7 @@ func (x *FeedItem) String() string {
 func (*FeedItem) ProtoMessage() {}
 
 func (x *FeedItem) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[5]
+	mi := &file_assay_v1_books_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +728,7 @@ func (x *FeedItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedItem.ProtoReflect.Descriptor instead.
 func (*FeedItem) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{5}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeedItem) GetKind() isFeedItem_Kind {
@@ -515,6 +765,15 @@ func (x *FeedItem) GetBooks() *Books {
 	return nil
 }
 
+func (x *FeedItem) GetNotice() *Notice {
+	if x != nil {
+		if x, ok := x.Kind.(*FeedItem_Notice); ok {
+			return x.Notice
+		}
+	}
+	return nil
+}
+
 type isFeedItem_Kind interface {
 	isFeedItem_Kind()
 }
@@ -532,11 +791,17 @@ type FeedItem_Books struct {
 	Books *Books `protobuf:"bytes,3,opt,name=books,proto3,oneof"`
 }
 
+type FeedItem_Notice struct {
+	Notice *Notice `protobuf:"bytes,70800,opt,name=notice,proto3,oneof"`
+}
+
 func (*FeedItem_Fact) isFeedItem_Kind() {}
 
 func (*FeedItem_Line) isFeedItem_Kind() {}
 
 func (*FeedItem_Books) isFeedItem_Kind() {}
+
+func (*FeedItem_Notice) isFeedItem_Kind() {}
 
 // The log entry after which a look-up reads the open epoch. For the same one, all keepers give the same answer.
 // An answer has it if the request has, and the open epoch was read.
@@ -552,7 +817,7 @@ type AsOf struct {
 
 func (x *AsOf) Reset() {
 	*x = AsOf{}
-	mi := &file_assay_v1_books_proto_msgTypes[6]
+	mi := &file_assay_v1_books_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +829,7 @@ func (x *AsOf) String() string {
 func (*AsOf) ProtoMessage() {}
 
 func (x *AsOf) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[6]
+	mi := &file_assay_v1_books_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +842,7 @@ func (x *AsOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsOf.ProtoReflect.Descriptor instead.
 func (*AsOf) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{6}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AsOf) GetIndex() uint64 {
@@ -629,14 +894,34 @@ const file_assay_v1_books_proto_rawDesc = "" +
 	"long_lists\x18\b \x03(\tR\tlongLists\x12#\n" +
 	"\rcredited_high\x18\t \x01(\x04R\fcreditedHigh\x12!\n" +
 	"\fdebited_high\x18\n" +
-	" \x01(\x04R\vdebitedHigh\"7\n" +
+	" \x01(\x04R\vdebitedHigh\"\\\n" +
 	"\tFeedPlace\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x87\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
+	"\fwith_notices\x18\x90\xa9\x04 \x01(\bR\vwithNotices\"\xc4\x02\n" +
+	"\x06Notice\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x14\n" +
+	"\x05order\x18\x03 \x01(\tR\x05order\x12\x12\n" +
+	"\x04host\x18\x04 \x01(\fR\x04host\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12!\n" +
+	"\x03ban\x18\x06 \x01(\v2\r.assay.v1.BanH\x00R\x03ban\x12\x16\n" +
+	"\x05unban\x18\a \x01(\bH\x00R\x05unban\x12#\n" +
+	"\fleased_until\x18\b \x01(\x04H\x00R\vleasedUntil\x125\n" +
+	"\bsettings\x18\t \x01(\v2\x17.assay.v1.ClassSettingsH\x00R\bsettings\x121\n" +
+	"\aweights\x18\n" +
+	" \x01(\v2\x15.assay.v1.WeightsHeadH\x00R\aweightsB\x06\n" +
+	"\x04kind\"n\n" +
+	"\rClassSettings\x12\x14\n" +
+	"\x05class\x18\x01 \x01(\tR\x05class\x12\x1d\n" +
+	"\n" +
+	"from_epoch\x18\x02 \x01(\x04R\tfromEpoch\x12(\n" +
+	"\x06params\x18\x03 \x01(\v2\x10.assay.v1.ParamsR\x06params\"\xb5\x01\n" +
 	"\bFeedItem\x12$\n" +
 	"\x04fact\x18\x01 \x01(\v2\x0e.assay.v1.FactH\x00R\x04fact\x12$\n" +
 	"\x04line\x18\x02 \x01(\v2\x0e.assay.v1.LineH\x00R\x04line\x12'\n" +
-	"\x05books\x18\x03 \x01(\v2\x0f.assay.v1.BooksH\x00R\x05booksB\x06\n" +
+	"\x05books\x18\x03 \x01(\v2\x0f.assay.v1.BooksH\x00R\x05books\x12,\n" +
+	"\x06notice\x18\x90\xa9\x04 \x01(\v2\x10.assay.v1.NoticeH\x00R\x06noticeB\x06\n" +
 	"\x04kind\"2\n" +
 	"\x04AsOf\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
@@ -654,33 +939,43 @@ func file_assay_v1_books_proto_rawDescGZIP() []byte {
 	return file_assay_v1_books_proto_rawDescData
 }
 
-var file_assay_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_assay_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_assay_v1_books_proto_goTypes = []any{
-	(*Books)(nil),        // 0: assay.v1.Books
-	(*Figures)(nil),      // 1: assay.v1.Figures
-	(*ClassFigures)(nil), // 2: assay.v1.ClassFigures
-	(*OrderSummary)(nil), // 3: assay.v1.OrderSummary
-	(*FeedPlace)(nil),    // 4: assay.v1.FeedPlace
-	(*FeedItem)(nil),     // 5: assay.v1.FeedItem
-	(*AsOf)(nil),         // 6: assay.v1.AsOf
-	(*Totals)(nil),       // 7: assay.v1.Totals
-	(*Order)(nil),        // 8: assay.v1.Order
-	(*Fact)(nil),         // 9: assay.v1.Fact
-	(*Line)(nil),         // 10: assay.v1.Line
+	(*Books)(nil),         // 0: assay.v1.Books
+	(*Figures)(nil),       // 1: assay.v1.Figures
+	(*ClassFigures)(nil),  // 2: assay.v1.ClassFigures
+	(*OrderSummary)(nil),  // 3: assay.v1.OrderSummary
+	(*FeedPlace)(nil),     // 4: assay.v1.FeedPlace
+	(*Notice)(nil),        // 5: assay.v1.Notice
+	(*ClassSettings)(nil), // 6: assay.v1.ClassSettings
+	(*FeedItem)(nil),      // 7: assay.v1.FeedItem
+	(*AsOf)(nil),          // 8: assay.v1.AsOf
+	(*Totals)(nil),        // 9: assay.v1.Totals
+	(*Order)(nil),         // 10: assay.v1.Order
+	(*Ban)(nil),           // 11: assay.v1.Ban
+	(*WeightsHead)(nil),   // 12: assay.v1.WeightsHead
+	(*Params)(nil),        // 13: assay.v1.Params
+	(*Fact)(nil),          // 14: assay.v1.Fact
+	(*Line)(nil),          // 15: assay.v1.Line
 }
 var file_assay_v1_books_proto_depIdxs = []int32{
-	7,  // 0: assay.v1.Books.totals:type_name -> assay.v1.Totals
+	9,  // 0: assay.v1.Books.totals:type_name -> assay.v1.Totals
 	0,  // 1: assay.v1.Figures.books:type_name -> assay.v1.Books
 	2,  // 2: assay.v1.Figures.classes:type_name -> assay.v1.ClassFigures
-	8,  // 3: assay.v1.OrderSummary.order:type_name -> assay.v1.Order
-	9,  // 4: assay.v1.FeedItem.fact:type_name -> assay.v1.Fact
-	10, // 5: assay.v1.FeedItem.line:type_name -> assay.v1.Line
-	0,  // 6: assay.v1.FeedItem.books:type_name -> assay.v1.Books
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 3: assay.v1.OrderSummary.order:type_name -> assay.v1.Order
+	11, // 4: assay.v1.Notice.ban:type_name -> assay.v1.Ban
+	6,  // 5: assay.v1.Notice.settings:type_name -> assay.v1.ClassSettings
+	12, // 6: assay.v1.Notice.weights:type_name -> assay.v1.WeightsHead
+	13, // 7: assay.v1.ClassSettings.params:type_name -> assay.v1.Params
+	14, // 8: assay.v1.FeedItem.fact:type_name -> assay.v1.Fact
+	15, // 9: assay.v1.FeedItem.line:type_name -> assay.v1.Line
+	0,  // 10: assay.v1.FeedItem.books:type_name -> assay.v1.Books
+	5,  // 11: assay.v1.FeedItem.notice:type_name -> assay.v1.Notice
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_books_proto_init() }
@@ -691,9 +986,17 @@ func file_assay_v1_books_proto_init() {
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
 	file_assay_v1_books_proto_msgTypes[5].OneofWrappers = []any{
+		(*Notice_Ban)(nil),
+		(*Notice_Unban)(nil),
+		(*Notice_LeasedUntil)(nil),
+		(*Notice_Settings)(nil),
+		(*Notice_Weights)(nil),
+	}
+	file_assay_v1_books_proto_msgTypes[7].OneofWrappers = []any{
 		(*FeedItem_Fact)(nil),
 		(*FeedItem_Line)(nil),
 		(*FeedItem_Books)(nil),
+		(*FeedItem_Notice)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -701,7 +1004,7 @@ func file_assay_v1_books_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_books_proto_rawDesc), len(file_assay_v1_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
