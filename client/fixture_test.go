@@ -40,6 +40,7 @@ type mock struct {
 	assayv1connect.UnimplementedOperatorServiceHandler
 	assayv1connect.UnimplementedProofServiceHandler
 	feed        serveFeed
+	weights     mockWeights
 	id          uint64
 	signer      protocol.Signer
 	server      *http.Server

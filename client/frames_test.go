@@ -26,6 +26,7 @@ func (m *mock) speakFrames(t testing.TB) {
 	methods := frames.Methods{}
 	methods.Add(api.NodeServiceName, m)
 	methods.Add(api.RecordServiceName, m)
+	methods.Add(api.ProofServiceName, m)
 	methods.Add(api.RelayServiceName, m)
 	methods.Add(api.BulletinServiceName, m)
 	frames.AddStream(methods, api.BulletinServiceStreamBulletinsProcedure, m.streamBulletins)

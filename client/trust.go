@@ -67,6 +67,8 @@ var words = map[string]word{
 	"Export":          proven,
 	"GetProof":        proven,
 	"ProveLines":      proven,
+	"ProveWeight":     proven,
+	"ListWeights":     proven,
 	"GetFeed":         proven,
 	"GetHead":         proven,
 	"GetPrefix":       proven,

@@ -119,6 +119,7 @@ func (r refusals) ofMalformedLookUps() {
 		&pb.ListHostsRequest{PageToken: "?"}, &pb.ListHostsRequest{Claims: []uint32{0}, PageSize: 1},
 		&pb.ListHistoryRequest{Host: r.member.Name, PageToken: "?"}, &pb.ListAccountsRequest{PageToken: "?"},
 		new(pb.ListStatementRequest), &pb.ListStatementRequest{Host: r.member.Name, PageToken: "?"}, new(pb.ProveLinesRequest),
+		new(pb.ProveWeightRequest),
 		new(pb.GetProofRequest), new(pb.GetPrefixRequest), new(pb.GetFeedRequest), new(pb.ListFiguresRequest), &pb.ListOrdersRequest{PageToken: "?"})
 	r.check(refusalCase{"results.csv", "MALFORMED"}, r.send(http.MethodGet, "/v1/epochs/one/results.csv", "", nil))
 }
@@ -174,6 +175,7 @@ func (r refusals) inWork() *pb.Claim {
 		r.member.Opening(e), new(pb.GetBriefsRequest),
 		&pb.PostBallotRequest{Ballot: r.member.Signer.Ballot(early)})
 	r.expect("TOO_EARLY", &pb.StreamFactsRequest{Cursor: farAhead}, &pb.ExportRequest{Epoch: 1}, new(pb.ExportRequest))
+	r.expect("TOO_EARLY", &pb.ProveWeightRequest{Host: name}, new(pb.ListWeightsRequest))
 	r.check(refusalCase{"results.csv", "TOO_EARLY"}, r.send(http.MethodGet, "/v1/epochs/1/results.csv", "", nil))
 	return claim
 }
@@ -232,6 +234,8 @@ func (r refusals) afterSettlement(claim *pb.Claim, opening *pb.Opening, ballot *
 	r.c.RunTo(4, pb.Phase_PHASE_WORK)
 	r.expect("TOO_LATE", r.inEpoch(1, claim, opening, ballot)...)
 	r.expect("TOO_LATE", &pb.ListAccountsRequest{PageToken: fmt.Sprintf("%x-1-1", r.member.Public())})
+	r.expect("MALFORMED", &pb.ListWeightsRequest{Index: 1})
+	r.expect("NOT_FOUND", &pb.ProveWeightRequest{Host: r.stranger.Name})
 	export := &pb.ExportRequest{Epoch: 1}
 	r.c.Until("the first openings are pruned", func() bool { return r.call(connectJSON, export).failure().Code != "" })
 	r.expect("NOT_FOUND", export)

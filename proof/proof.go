@@ -29,7 +29,7 @@ func Leaf(network []byte, fact *pb.Fact) tlog.Hash {
 }
 
 // Verify checks that a majority of the network's keepers, past or present,
-// signed a tree that holds every fact of p, and any lines or weight that it has. It returns
+// signed a tree that holds every fact of p, and any lines or weights that it has. It returns
 // that tree's head, which is empty for a proof with no facts.
 func Verify(network *pb.Network, p *pb.Proof) (Head, error) {
 	if err := checkVersion(p.GetVersion()); err != nil {
@@ -45,7 +45,12 @@ func Verify(network *pb.Network, p *pb.Proof) (Head, error) {
 			return Head{}, err
 		}
 	}
-	if len(p.GetInclusions()) == 0 && (p.GetStatement() != nil || p.GetWeight() != nil) {
+	if len(p.GetWeightPages()) > 0 {
+		if err := weights.VerifyTable(network, p.GetWeightPages()); err != nil {
+			return Head{}, err
+		}
+	}
+	if len(p.GetInclusions()) == 0 && (p.GetStatement() != nil || len(SignedWeights(p)) > 0) {
 		return Head{}, nil
 	}
 	if n := len(p.GetInclusions()); n == 0 || n > MaxFacts {
@@ -78,6 +83,17 @@ func Facts(p *pb.Proof) []*pb.Fact {
 		facts[i] = in.GetFact()
 	}
 	return facts
+}
+
+// SignedWeights returns the heads of weights in a proof: that of one key, that of a whole table, both or neither.
+func SignedWeights(p *pb.Proof) (tables []*pb.SignedWeights) {
+	if p.GetWeight() != nil {
+		tables = append(tables, p.GetWeight().GetTable())
+	}
+	if len(p.GetWeightPages()) > 0 {
+		tables = append(tables, p.GetWeightPages()[0].GetTable())
+	}
+	return tables
 }
 
 func checkVersion(version uint32) error {

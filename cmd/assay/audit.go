@@ -126,6 +126,9 @@ func printAudit(w io.Writer, r *audit.Report) {
 		if e.Receipts+e.Proven > 0 {
 			fmt.Fprintf(w, "  It bears out %d receipts and %d proven facts.\n", e.Receipts, e.Proven)
 		}
+		if e.Weights > 0 {
+			fmt.Fprintf(w, "  Its %d rows of weights make the next snapshot's table, and it bears out %d proofs of them.\n", e.Weights, e.ProvenWeights)
+		}
 		if e.ProvenLines > 0 {
 			fmt.Fprintf(w, "  It bears out %d proven lines of statements.\n", e.ProvenLines)
 		}

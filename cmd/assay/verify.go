@@ -19,9 +19,9 @@ func init() { root.AddCommand(verifyCommand()) }
 func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check a proof of an outcome or a payment, with the network file alone",
-		Long: `Check a proof that "assay verdict --json" or "assay statement --proof" printed, and say what
-it proves. It asks no keeper. Its exit code is 1 if the proof is not valid.`,
+		Short: "Check a proof of an outcome, a payment or a weight, with the network file alone",
+		Long: `Check a proof that "assay verdict --json", "assay statement --proof" or "assay weights --proof" printed,
+and say what it proves. It asks no keeper. Its exit code is 1 if the proof is not valid.`,
 		Example: "  assay statement alice --order payout-17 --proof > proof.json\n  assay verify proof.json",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -33,7 +33,7 @@ it proves. It asks no keeper. Its exit code is 1 if the proof is not valid.`,
 		}
 		p := new(pb.Proof)
 		if err := readMessage(args[0], p); err != nil {
-			return fmt.Errorf("%w\n`assay statement --proof` and `assay verdict --json` make proofs, and `assay audit` checks an export", err)
+			return fmt.Errorf("%w\n`assay statement --proof`, `assay weights --proof` and `assay verdict --json` make proofs, and `assay audit` checks an export", err)
 		}
 		return showProof(cmd, trusted, p, *asJSON)
 	}
@@ -60,6 +60,7 @@ func showProof(cmd *cobra.Command, trusted *pb.Network, p *pb.Proof, asJSON bool
 		}
 		fmt.Fprintln(&text, "Verified: a majority of keepers signed these amounts.")
 	}
+	printWeights(&text, p)
 	_, err = text.WriteTo(cmd.OutOrStdout())
 	return err
 }

@@ -328,7 +328,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	for _, loop := range []func(context.Context) error{
 		k.replica.Run, k.propose, k.runChecks, k.closeEarlierRules, k.watchModule, k.archiveSettled, k.keepLineage, k.proofs.Run, k.gatherProofs, k.prover.Run,
 		k.statements.Run, k.intake.Run, k.uplink.Run, k.members.Run, k.mender.Run, k.metrics.Run, k.health.WatchLag, k.health.AwaitHalt,
-		k.feeder.Run, k.keepBucket, k.evidence.Run, k.logNotes, k.bulletins.Run, k.signers.Run, k.tryEngines,
+		k.feeder.Run, k.keepBucket, k.evidence.Run, k.logNotes, k.bulletins.Run, k.signers.Run, k.tryEngines, k.prover.SignSettlements,
 		func(ctx context.Context) error { return k.health.WatchLeader(ctx, k.toPropose.Send) },
 		func(ctx context.Context) error { return k.peers.Serve(ctx, peers) },
 		func(ctx context.Context) error { return k.server.Run(ctx, api) },

@@ -65,7 +65,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		Backups: k.feeder, BucketReaders: reader.BucketReaders, Prove: k.bulletins.Prove,
 	})
 	poller := &polls.Service{Core: k.core, Latest: k.latest, Health: k.health, Now: k.replica.Now, Followed: k.followedRoster}
-	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Health: k.health, Core: k.core}
+	record, proofs := recordService{reader, k}, reads.Proofs{Prover: k.prover, Service: reader}
 	operator := operatorService{reads: reader, Service: &admin.Service{
 		Renewer: serve.Renewer{
 			Network: k.config.Network, Identity: k.identity.Identity, Save: k.config.Keys.SaveCertificate, Logger: k.log,
@@ -128,13 +128,14 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 	}, mux)
 	k.prover, err = prover.New(prover.Config{
 		Network: k.config.Network, ID: k.ID(), Key: k.identity.Signing, SignShare: k.shares.Sign,
-		Record: reads.Facts{Service: reader}, Lines: reader.Lines, Feed: feed.Read,
+		Record: reads.Facts{Service: reader}, Lines: reader.Lines, Feed: feed.Read, Weights: reads.Weights{Service: reader},
 		Dir: dir, Peers: k.peers.Client(), Source: serve.SourceOf, Logger: k.log,
 	})
 	mux.HandleFunc("GET "+prover.PeerPath, k.prover.PeerHandler)
 	mux.HandleFunc("GET "+prover.LinesPeerPath, k.prover.LinesPeerHandler)
 	mux.HandleFunc("GET "+prover.FeedPeerPath, k.prover.FeedPeerHandler)
 	mux.HandleFunc("GET "+prover.FeedNoticesPeerPath, k.prover.FeedPeerHandler)
+	mux.HandleFunc("GET "+prover.WeightsPeerPath, k.prover.WeightsPeerHandler)
 	return err
 }
 

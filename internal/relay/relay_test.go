@@ -108,6 +108,12 @@ func TestReadersGetWhatKeepersGive(t *testing.T) {
 		t.Errorf("the statement is %v, not %v", got, want)
 	}
 	get(reader.ProveLines(ctx, &pb.ProveLinesRequest{Epoch: 1, Host: n.Hosts[0].Public(), Lines: []uint32{2}}))
+	if _, row, err := reader.ProveWeight(ctx, 0, "host-0"); err != nil || row.GetWeight() == 0 {
+		t.Errorf("its proven row is %v: %v", row, err)
+	}
+	if _, rows, err := reader.Weights(ctx, 1); err != nil || len(rows) != len(n.Hosts) {
+		t.Errorf("the proven weights are %v: %v", rows, err)
+	}
 	for fact, err := range reader.Facts(ctx, 0) {
 		if get(fact, err).GetOutcome() == pb.Outcome_OUTCOME_SETTLED {
 			break

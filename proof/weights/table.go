@@ -93,6 +93,10 @@ func (t *Table) Prove(key protocol.Key) (*pb.WeightProof, error) {
 		if place+1 < len(run.rows) {
 			p.NextKey = run.rows[place+1].GetKey()
 		}
+		// Otherwise a change of the proof's key could turn it into a proof that a neighbour has no row.
+		if bytes.Equal(p.GetRow().GetKey(), key[:]) {
+			p.Row = withKey(p.GetRow(), nil)
+		}
 		p.Path = append(pathOf(run.leaves, place), run.path...)
 	}
 	classes := t.Head.GetClasses()
@@ -111,20 +115,25 @@ func lastNotAbove(key protocol.Key, count int, keyAt func(int) []byte) int {
 	return (above + count - 1) % max(count, 1)
 }
 
-// Pages returns how many pages the table has. An empty table has one.
-func (t *Table) Pages() uint64 { return pagesOf(t.Head) }
-
-func pagesOf(head *pb.WeightsHead) uint64 { return max((head.GetRows()+RowsAPage-1)/RowsAPage, 1) }
-
-// Page shows one of those pages, counted from 0.
-func (t *Table) Page(number uint64) (*pb.WeightPage, error) {
-	p := &pb.WeightPage{Table: &pb.SignedWeights{Head: t.Head}, Index: number * RowsAPage}
+// Page shows the rows from a place on, up to the next multiple of RowsAPage.
+func (t *Table) Page(index uint64) (*pb.WeightPage, error) {
+	if err := checkPageStart(t.Head, index); err != nil {
+		return nil, err
+	}
+	p := &pb.WeightPage{Table: &pb.SignedWeights{Head: t.Head}, Index: index}
 	if t.Head.GetRows() == 0 {
 		return p, nil
 	}
-	run, err := t.read(int(number), blocksAPage)
+	run, err := t.read(int(index/RowsAPage), blocksAPage)
 	p.Rows, p.NextKey, p.Path = run.rows, run.nextKey, run.path
 	return p, err
+}
+
+func checkPageStart(head *pb.WeightsHead, index uint64) error {
+	if index%RowsAPage != 0 || index >= max(head.GetRows(), 1) {
+		return pb.Refuse(pb.Reason_REASON_MALFORMED, "a page starts at a multiple of %d that is below the table's %d rows, not at %d", RowsAPage, head.GetRows(), index)
+	}
+	return nil
 }
 
 // subtree is a run of rows, and the audit path of the node above them.

@@ -6,11 +6,13 @@ package weights
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/support/canon"
@@ -37,18 +39,39 @@ func Verify(network *pb.Network, p *pb.WeightProof) (*pb.WeightRow, error) {
 		}
 		return nil, nil
 	}
-	if err := checkPath(head.GetRoot(), head.GetRows(), p.GetIndex(), leaf(row, p.GetNextKey()), p.GetPath()); err != nil {
+	own := OwnRow(p)
+	if err := checkPath(head.GetRoot(), head.GetRows(), p.GetIndex(), leaf(cmp.Or(own, row), p.GetNextKey()), p.GetPath()); err != nil {
 		return nil, fmt.Errorf("the row is not in the signed table: %w", err)
 	}
 	switch {
 	case row.GetClass() != head.GetClasses()[0].GetName():
 		return nil, errors.New("the proof shows another class than its row's")
-	case bytes.Equal(p.GetKey(), row.GetKey()):
-		return row, nil
-	case !between(row.GetKey(), p.GetKey(), p.GetNextKey()):
+	case own == nil && !between(row.GetKey(), p.GetKey(), p.GetNextKey()):
 		return nil, fmt.Errorf("the row says nothing of key %x", p.GetKey())
 	}
-	return nil, nil
+	return own, nil
+}
+
+// OwnRow returns the row of a verified proof's key, or nil if the proof shows that it has none.
+func OwnRow(p *pb.WeightProof) *pb.WeightRow {
+	if p.GetRow() == nil || len(p.GetRow().GetKey()) > 0 {
+		return nil
+	}
+	return withKey(p.GetRow(), p.GetKey())
+}
+
+func withKey(row *pb.WeightRow, key []byte) *pb.WeightRow {
+	row = proto.CloneOf(row)
+	row.Key = key
+	return row
+}
+
+// Rows returns those of some pages.
+func Rows(pages []*pb.WeightPage) (rows []*pb.WeightRow) {
+	for _, page := range pages {
+		rows = append(rows, page.GetRows()...)
+	}
+	return rows
 }
 
 // between reports whether a key lies strictly between two neighbours. The first row follows the last.
@@ -60,6 +83,25 @@ func between(before, key, after []byte) bool {
 	return isAbove || isBelow
 }
 
+// VerifyTable checks that some pages are all those of one signed table, in order.
+func VerifyTable(network *pb.Network, pages []*pb.WeightPage) error {
+	if len(pages) == 0 || uint64(len(pages)) != Pages(pages[0].GetTable().GetHead()) {
+		return errors.New("the table of weights has too few pages, or too many")
+	}
+	for i, page := range pages {
+		if page.GetIndex() != uint64(i)*RowsAPage || !proto.Equal(page.GetTable(), pages[0].GetTable()) {
+			return fmt.Errorf("page %d of the weights is out of place, or of another table", i+1)
+		}
+		if err := VerifyPage(network, page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Pages returns how many pages a table has. An empty table has one.
+func Pages(head *pb.WeightsHead) uint64 { return max((head.GetRows()+RowsAPage-1)/RowsAPage, 1) }
+
 // VerifyPage checks that a majority of the network's keepers, past or present, signed a table with just these rows at this place.
 func VerifyPage(network *pb.Network, p *pb.WeightPage) error {
 	table, first := p.GetTable(), p.GetIndex()
@@ -70,11 +112,14 @@ func VerifyPage(network *pb.Network, p *pb.WeightPage) error {
 		return err
 	}
 	rows := table.GetHead().GetRows()
-	if first%RowsAPage != 0 || first >= max(rows, 1) || uint64(len(p.GetRows())) != min(rows-first, RowsAPage) {
+	if checkPageStart(table.GetHead(), first) != nil || uint64(len(p.GetRows())) != min(rows-first, RowsAPage) {
 		return fmt.Errorf("a table of %d rows has no page of %d from row %d", rows, len(p.GetRows()), first)
 	}
+	if rows == 0 && len(p.GetNextKey()) > 0 {
+		return errors.New("the table is empty, so no key follows")
+	}
 	hash := rootOf(leaves(p.GetRows(), p.GetNextKey()))
-	if err := checkPath(table.GetHead().GetRoot(), pagesOf(table.GetHead()), first/RowsAPage, hash, p.GetPath()); err != nil {
+	if err := checkPath(table.GetHead().GetRoot(), Pages(table.GetHead()), first/RowsAPage, hash, p.GetPath()); err != nil {
 		return fmt.Errorf("the rows are not those of the signed table: %w", err)
 	}
 	return nil

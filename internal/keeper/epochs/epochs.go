@@ -4,6 +4,7 @@ package epochs
 
 import (
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/proof/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -11,7 +12,7 @@ import (
 // epoch lacks may already be on other keepers, so confirm an absence by a
 // quorum read. Results must not be modified.
 //
-// Until the seed exists, every method but Summary and Facts refuses with
+// Until the seed exists, every method but Summary, Facts and Weights refuses with
 // REASON_NOT_SEALED. What is not there is refused with REASON_NOT_FOUND.
 type Epoch interface {
 	Summary() *pb.Epoch
@@ -24,6 +25,8 @@ type Epoch interface {
 	// Facts returns up to limit of the epoch's facts, from the given seq on.
 	Facts(from uint64, limit int) ([]*pb.Fact, error)
 	Seats() (*Seats, error)
+	// Weights calls use with the table that the settlement left. It refuses with REASON_TOO_EARLY until then.
+	Weights(use func(*weights.Table) error) error
 }
 
 // Seats is a sealed weight table with its hosts' names.

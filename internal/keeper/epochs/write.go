@@ -40,6 +40,8 @@ const (
 	sectionNotices   = 'o' // from rules 7 on, place: Notice
 	sectionPrevious  = 'p' // from rules 4 on, one row: the Checkpoint before, with only its stamp and previous hash
 	sectionSeats     = 's' // host key: Account with only the name, weight and class
+	sectionTree      = 't' // from rules 7 on, one row: the weights.Blocks of the table that the settlement left
+	sectionWeights   = 'w' // from rules 7 on, host key: WeightRow
 )
 
 // The versions of the index's layout. An epoch of rules 1 or 2 is always stored without lines.
@@ -194,5 +196,8 @@ func (w *writer) index(epoch ledger.Record) {
 	slices.SortFunc(rows, func(a, b committee.Row) int { return bytes.Compare(a.ID, b.ID) })
 	for _, row := range rows {
 		w.put(textKey(sectionSeats, row.ID), &pb.Account{Name: epoch.Name(row.ID), Weight: row.Weight, Class: row.Class})
+	}
+	if table := weightsOf(epoch); table != nil {
+		w.putWeights(table)
 	}
 }

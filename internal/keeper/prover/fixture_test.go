@@ -96,7 +96,7 @@ func (c *cluster) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, errors.New("it is down")
 	}
 	w := httptest.NewRecorder()
-	k.PeerHandler(w, r)
+	map[string]http.HandlerFunc{PeerPath: k.PeerHandler, WeightsPeerPath: k.WeightsPeerHandler}[r.URL.Path](w, r)
 	return w.Result(), nil
 }
 

@@ -1,6 +1,6 @@
 // Package prover serves a keeper's proofs. It only reads facts that are
 // already committed, so it adds nothing to the log and nothing to applying it.
-// Keepers sign a head together only when a proof needs a newer one.
+// Keepers sign a head of facts together only when a proof needs a newer one, and that of the weights after each settlement.
 package prover
 
 import (
@@ -56,9 +56,10 @@ type Config struct {
 	SignShare func(roster *pb.Roster, message []byte) ([]byte, error)
 	Record    Record
 	// Lines returns this keeper's copy of the lines that a well-formed request names.
-	Lines func(context.Context, *pb.ProveLinesRequest) ([]*pb.Line, error)
-	Feed  ReadFeed
-	// Dir holds one file, which may be deleted while the keeper is stopped.
+	Lines   func(context.Context, *pb.ProveLinesRequest) ([]*pb.Line, error)
+	Feed    ReadFeed
+	Weights Weights
+	// Dir holds two files, which may be deleted while the keeper is stopped.
 	Dir disk.FS
 	// Peers reaches other keepers' PeerHandler by peer.URL.
 	Peers *http.Client
@@ -73,6 +74,9 @@ type Prover struct {
 	network []byte
 	tree    *tree
 	turns   *admit.Gate
+	// signatures has those of the heads of weights. signing gathers each only once at a time.
+	signatures signatures
+	signing    singleflight.Group
 
 	// own and agreed are the last heads that this keeper alone, and a majority, signed.
 	own, agreed atomic.Pointer[proof.Head]
@@ -88,11 +92,15 @@ func New(config Config) (*Prover, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Prover{Config: config, network: network, tree: tree, turns: admit.NewGate(1)}, nil
+	file, err := editOrCreate(config.Dir, signaturesFile)
+	if err != nil {
+		return nil, errors.Join(err, tree.file.Close())
+	}
+	return &Prover{Config: config, network: network, tree: tree, turns: admit.NewGate(1), signatures: signatures{file}}, nil
 }
 
-// Close releases the prover's file.
-func (p *Prover) Close() error { return p.tree.file.Close() }
+// Close releases the prover's files.
+func (p *Prover) Close() error { return errors.Join(p.tree.file.Close(), p.signatures.file.Close()) }
 
 // Run keeps the tree up with the record until ctx ends, so that no request has
 // a long history to hash. Its failures stop proofs, and nothing else.

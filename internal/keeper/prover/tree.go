@@ -44,11 +44,16 @@ type tree struct {
 }
 
 func openTree(dir disk.FS, network []byte, record Record) (*tree, error) {
-	file, err := dir.Edit(treeFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = dir.Create(treeFile)
-	}
+	file, err := editOrCreate(dir, treeFile)
 	return &tree{network: network, record: record, file: file}, err
+}
+
+func editOrCreate(dir disk.FS, name string) (disk.File, error) {
+	file, err := dir.Edit(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return dir.Create(name)
+	}
+	return file, err
 }
 
 // grow adds up to limit blocks of the first size facts, and reports whether the file then covers all.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/prover"
 	"kestrelgrid.example/assay/internal/serve"
@@ -31,9 +30,8 @@ func (r Facts) Facts(from uint64, limit int) ([]*pb.Fact, error) {
 
 // Proofs is the ProofService. Each of its calls reads the disk, so it is refused once the keeper lags.
 type Proofs struct {
+	*Service
 	Prover *prover.Prover
-	Health *health.Monitor
-	Core   *core.Core
 }
 
 // reach comes before the prover's turn, for which a call may wait long while the bucket hangs.

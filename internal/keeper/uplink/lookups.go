@@ -53,6 +53,8 @@ func (s *Service) lookUpsByProcedure() map[string]lookUpFunc {
 		api.ProofServiceGetHeadProcedure:         decoding(proofs.GetHead),
 		api.ProofServiceProveLinesProcedure:      decoding(proofs.ProveLines),
 		api.ProofServiceGetFeedProcedure:         decoding(proofs.GetFeed),
+		api.ProofServiceProveWeightProcedure:     decoding(proofs.ProveWeight),
+		api.ProofServiceListWeightsProcedure:     decoding(proofs.ListWeights),
 		api.ProofServiceGetPrefixProcedure:       decoding(proofs.GetPrefix),
 		api.OperatorServiceGetSettingsProcedure:  decoding(operator.GetSettings),
 		api.OperatorServiceListAccountsProcedure: decoding(operator.ListAccounts),

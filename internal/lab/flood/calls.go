@@ -100,6 +100,8 @@ func costlyRequests(open *pb.Epoch, account *pb.Account) []proto.Message {
 		&pb.ListFiguresRequest{Epochs: slices.Repeat([]uint64{settled}, protocol.MaxFigures)},
 		&pb.ListOrdersRequest{PageSize: largestPage},
 		&pb.GetFeedRequest{From: &pb.FeedPlace{Epoch: 1}},
+		&pb.ProveWeightRequest{Epoch: settled, Host: name},
+		&pb.ListWeightsRequest{Epoch: settled},
 		&pb.ExportRequest{Epoch: settled},
 		&pb.GetProofRequest{Facts: []uint64{0, 1, 2, 3}},
 		&pb.GetPrefixRequest{Size: 1, TreeSize: 2},

@@ -131,6 +131,7 @@ type Event struct {
 	//	*Event_FeedRead
 	//	*Event_BooksRead
 	//	*Event_Noted
+	//	*Event_WeightProof
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -494,6 +495,15 @@ func (x *Event) GetNoted() *Claimed {
 	return nil
 }
 
+func (x *Event) GetWeightProof() *v1.WeightProof {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_WeightProof); ok {
+			return x.WeightProof
+		}
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -624,6 +634,11 @@ type Event_Noted struct {
 	Noted *Claimed `protobuf:"bytes,74,opt,name=noted,proto3,oneof"`
 }
 
+type Event_WeightProof struct {
+	// A keeper proved a key's weight, or that it has none. The client has verified that, unless the keepers are simulated.
+	WeightProof *v1.WeightProof `protobuf:"bytes,65,opt,name=weight_proof,json=weightProof,proto3,oneof"`
+}
+
 func (*Event_Sent) isEvent_Kind() {}
 
 func (*Event_Answer) isEvent_Kind() {}
@@ -685,6 +700,8 @@ func (*Event_FeedRead) isEvent_Kind() {}
 func (*Event_BooksRead) isEvent_Kind() {}
 
 func (*Event_Noted) isEvent_Kind() {}
+
+func (*Event_WeightProof) isEvent_Kind() {}
 
 // The first event of a file.
 type Start struct {
@@ -2630,7 +2647,7 @@ var File_history_proto protoreflect.FileDescriptor
 
 const file_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\x10assay.history.v1\x1a\x12assay/v1/api.proto\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\x1a\x19google/protobuf/any.proto\"\xf6\x0e\n" +
+	"\rhistory.proto\x12\x10assay.history.v1\x1a\x12assay/v1/api.proto\x1a\x14assay/v1/books.proto\x1a\x14assay/v1/proof.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\x1a\x19google/protobuf/any.proto\"\xb2\x0f\n" +
 	"\x05Event\x12\x13\n" +
 	"\x05at_us\x18\x01 \x01(\x03R\x04atUs\x12\x17\n" +
 	"\atook_us\x18\x02 \x01(\x03R\x06tookUs\x12\x14\n" +
@@ -2671,7 +2688,8 @@ const file_history_proto_rawDesc = "" +
 	"\tfeed_read\x18H \x01(\v2\x1a.assay.history.v1.FeedReadH\x00R\bfeedRead\x12<\n" +
 	"\n" +
 	"books_read\x18I \x01(\v2\x1b.assay.history.v1.BooksReadH\x00R\tbooksRead\x121\n" +
-	"\x05noted\x18J \x01(\v2\x19.assay.history.v1.ClaimedH\x00R\x05notedB\x06\n" +
+	"\x05noted\x18J \x01(\v2\x19.assay.history.v1.ClaimedH\x00R\x05noted\x12:\n" +
+	"\fweight_proof\x18A \x01(\v2\x15.assay.v1.WeightProofH\x00R\vweightProofB\x06\n" +
 	"\x04kind\"\xab\x01\n" +
 	"\x05Start\x12\x18\n" +
 	"\aprocess\x18\x01 \x01(\tR\aprocess\x12+\n" +
@@ -2871,17 +2889,18 @@ var file_history_proto_goTypes = []any{
 	(*BooksRead)(nil),         // 32: assay.history.v1.BooksRead
 	nil,                       // 33: assay.history.v1.Role.ScoresEntry
 	(v1.Reason)(0),            // 34: assay.v1.Reason
-	(*v1.Network)(nil),        // 35: assay.v1.Network
-	(*anypb.Any)(nil),         // 36: google.protobuf.Any
-	(*v1.Seat)(nil),           // 37: assay.v1.Seat
-	(*v1.Fact)(nil),           // 38: assay.v1.Fact
-	(*v1.Epoch)(nil),          // 39: assay.v1.Epoch
-	(*v1.HostRecord)(nil),     // 40: assay.v1.HostRecord
-	(*v1.ExportResponse)(nil), // 41: assay.v1.ExportResponse
-	(*v1.Account)(nil),        // 42: assay.v1.Account
-	(*v1.Line)(nil),           // 43: assay.v1.Line
-	(*v1.FeedItem)(nil),       // 44: assay.v1.FeedItem
-	(*v1.Books)(nil),          // 45: assay.v1.Books
+	(*v1.WeightProof)(nil),    // 35: assay.v1.WeightProof
+	(*v1.Network)(nil),        // 36: assay.v1.Network
+	(*anypb.Any)(nil),         // 37: google.protobuf.Any
+	(*v1.Seat)(nil),           // 38: assay.v1.Seat
+	(*v1.Fact)(nil),           // 39: assay.v1.Fact
+	(*v1.Epoch)(nil),          // 40: assay.v1.Epoch
+	(*v1.HostRecord)(nil),     // 41: assay.v1.HostRecord
+	(*v1.ExportResponse)(nil), // 42: assay.v1.ExportResponse
+	(*v1.Account)(nil),        // 43: assay.v1.Account
+	(*v1.Line)(nil),           // 44: assay.v1.Line
+	(*v1.FeedItem)(nil),       // 45: assay.v1.FeedItem
+	(*v1.Books)(nil),          // 46: assay.v1.Books
 }
 var file_history_proto_depIdxs = []int32{
 	34, // 0: assay.history.v1.Event.refusal:type_name -> assay.v1.Reason
@@ -2916,31 +2935,32 @@ var file_history_proto_depIdxs = []int32{
 	31, // 29: assay.history.v1.Event.feed_read:type_name -> assay.history.v1.FeedRead
 	32, // 30: assay.history.v1.Event.books_read:type_name -> assay.history.v1.BooksRead
 	14, // 31: assay.history.v1.Event.noted:type_name -> assay.history.v1.Claimed
-	35, // 32: assay.history.v1.Start.network:type_name -> assay.v1.Network
-	3,  // 33: assay.history.v1.Start.terms:type_name -> assay.history.v1.Terms
-	36, // 34: assay.history.v1.Call.request:type_name -> google.protobuf.Any
-	36, // 35: assay.history.v1.Call.response:type_name -> google.protobuf.Any
-	33, // 36: assay.history.v1.Role.scores:type_name -> assay.history.v1.Role.ScoresEntry
-	11, // 37: assay.history.v1.Role.steady:type_name -> assay.history.v1.SteadyWork
-	37, // 38: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
-	0,  // 39: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
-	38, // 40: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
-	38, // 41: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
-	38, // 42: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
-	38, // 43: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
-	39, // 44: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
-	40, // 45: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
-	41, // 46: assay.history.v1.Results.log:type_name -> assay.v1.ExportResponse
-	39, // 47: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
-	42, // 48: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
-	43, // 49: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
-	44, // 50: assay.history.v1.FeedRead.items:type_name -> assay.v1.FeedItem
-	45, // 51: assay.history.v1.BooksRead.books:type_name -> assay.v1.Books
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	35, // 32: assay.history.v1.Event.weight_proof:type_name -> assay.v1.WeightProof
+	36, // 33: assay.history.v1.Start.network:type_name -> assay.v1.Network
+	3,  // 34: assay.history.v1.Start.terms:type_name -> assay.history.v1.Terms
+	37, // 35: assay.history.v1.Call.request:type_name -> google.protobuf.Any
+	37, // 36: assay.history.v1.Call.response:type_name -> google.protobuf.Any
+	33, // 37: assay.history.v1.Role.scores:type_name -> assay.history.v1.Role.ScoresEntry
+	11, // 38: assay.history.v1.Role.steady:type_name -> assay.history.v1.SteadyWork
+	38, // 39: assay.history.v1.Seated.seat:type_name -> assay.v1.Seat
+	0,  // 40: assay.history.v1.Sent.flaw:type_name -> assay.history.v1.Flaw
+	39, // 41: assay.history.v1.Streamed.facts:type_name -> assay.v1.Fact
+	39, // 42: assay.history.v1.VerdictRead.verdict:type_name -> assay.v1.Fact
+	39, // 43: assay.history.v1.VerdictRead.resolution:type_name -> assay.v1.Fact
+	39, // 44: assay.history.v1.VerdictRead.acceptance:type_name -> assay.v1.Fact
+	40, // 45: assay.history.v1.EpochRead.summary:type_name -> assay.v1.Epoch
+	41, // 46: assay.history.v1.Results.hosts:type_name -> assay.v1.HostRecord
+	42, // 47: assay.history.v1.Results.log:type_name -> assay.v1.ExportResponse
+	40, // 48: assay.history.v1.Readback.summary:type_name -> assay.v1.Epoch
+	43, // 49: assay.history.v1.Accounts.accounts:type_name -> assay.v1.Account
+	44, // 50: assay.history.v1.StatementRead.lines:type_name -> assay.v1.Line
+	45, // 51: assay.history.v1.FeedRead.items:type_name -> assay.v1.FeedItem
+	46, // 52: assay.history.v1.BooksRead.books:type_name -> assay.v1.Books
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -2980,6 +3000,7 @@ func file_history_proto_init() {
 		(*Event_FeedRead)(nil),
 		(*Event_BooksRead)(nil),
 		(*Event_Noted)(nil),
+		(*Event_WeightProof)(nil),
 	}
 	file_history_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}

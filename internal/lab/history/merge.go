@@ -40,6 +40,8 @@ type History struct {
 	// Feeds holds what each follower of the feed was given.
 	Feeds      map[string][]*pb.FeedItem
 	BooksReads []*BooksRead
+	// WeightProofs has those that any keeper gave.
+	WeightProofs []*pb.WeightProof
 	// Connections counts those that hosts with weight made to keepers.
 	Connections int
 	// Logs holds what keepers logged, by the name of the file, if that is at hand.
@@ -183,6 +185,8 @@ func (h *History) add(events []*Event) error {
 			h.Feeds[follower] = append(h.Feeds[follower], e.GetFeedRead().GetItems()...)
 		case e.GetBooksRead() != nil:
 			h.BooksReads = append(h.BooksReads, e.GetBooksRead())
+		case e.GetWeightProof() != nil:
+			h.WeightProofs = append(h.WeightProofs, e.GetWeightProof())
 		case e.GetEnd() != nil:
 			process.End = e.GetEnd()
 		case e.GetConnected() != nil:

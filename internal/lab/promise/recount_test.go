@@ -18,7 +18,9 @@ import (
 var schedule = sync.OnceValues(func() (sim.Result, error) { return sim.Run(0, nil) })
 
 // newLoggedPatient returns the history of a simulated run, which has whole calls, logs, proofs and the right outputs.
-func newLoggedPatient(t *testing.T) patient {
+func newLoggedPatient(t *testing.T) patient { return patientOf(t, schedule) }
+
+func patientOf(t *testing.T, schedule func() (sim.Result, error)) patient {
 	result, err := schedule()
 	if err != nil {
 		t.Fatal(err)

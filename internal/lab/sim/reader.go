@@ -5,8 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/proof/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const readInterval = 100 * time.Millisecond
@@ -75,7 +78,22 @@ func (w *world) lookUp(p *process, want ledger.Record) error {
 	}
 	hosts, err := epoch.Hosts(nil, want.Hosts()+1)
 	w.recordReadback(p.id, want.Number(), w.parts.OfHosts(epoch.Summary(), hosts))
-	return err
+	if err != nil || epoch.Summary().GetWeights() == nil {
+		return err
+	}
+	return epoch.Weights(func(table *weights.Table) error { return w.proveWeights(p, table) })
+}
+
+// proveWeights records a keeper's proof for each host, with or without weight. Simulated keepers sign none.
+func (w *world) proveWeights(p *process, table *weights.Table) error {
+	for _, h := range w.hosts {
+		proven, err := table.Prove(protocol.Key(h.public()))
+		if err != nil {
+			return err
+		}
+		w.record(&history.Event{Keeper: p.id, Kind: &history.Event_WeightProof{WeightProof: proven}})
+	}
+	return nil
 }
 
 func (w *world) export(p *process, number uint64) error {

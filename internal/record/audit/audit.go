@@ -71,10 +71,13 @@ type Epoch struct {
 	Rulings    int    `json:"rulings"`
 	Facts      int    `json:"facts"`
 	Payouts    int    `json:"payouts"`
-	// These count the auditor's own receipts, proven facts and proven lines that it bore out.
-	Receipts    int `json:"receipts"`
-	Proven      int `json:"proven_facts"`
-	ProvenLines int `json:"proven_lines"`
+	// Weights counts the rows of the signed table of weights that were recomputed.
+	Weights int `json:"weight_rows"`
+	// These count the auditor's own receipts, proven facts, proven lines and signed heads of weights that it bore out.
+	Receipts      int `json:"receipts"`
+	Proven        int `json:"proven_facts"`
+	ProvenLines   int `json:"proven_lines"`
+	ProvenWeights int `json:"proven_weights"`
 	// Counts are the recomputed outcomes.
 	Counts *pb.Counts `json:"counts"`
 	// Before and After are the hashes of its two checkpoints, in hex.
@@ -92,7 +95,9 @@ type Epoch struct {
 	// withoutOutputs is set if it lacks the opened outputs too.
 	withoutOutputs   bool
 	settlementProven bool
-	usedRunner       bool
+	// nextTable is the hash of the table that its signed weights make, if it has any.
+	nextTable  []byte
+	usedRunner bool
 	// unsignedReceipts counts the auditor's receipts that are damaged, or of another network.
 	unsignedReceipts int
 }
@@ -197,6 +202,9 @@ func provenEpochs(p *pb.Proof) (epochs []uint64) {
 	}
 	for _, line := range p.GetStatement().GetLines() {
 		epochs = append(epochs, line.GetEpoch())
+	}
+	for _, table := range proof.SignedWeights(p) {
+		epochs = append(epochs, table.GetHead().GetEpoch())
 	}
 	return epochs
 }

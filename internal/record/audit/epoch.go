@@ -90,6 +90,9 @@ func auditEpoch(ctx context.Context, x export, options Options, combine ledger.C
 	if err := cmp.Or(r.checkReceipts(), r.checkResults(next, in), r.checkProofs(), r.checkProvenLines(), checkEnd(options.Network, r.settled.After())); err != nil {
 		return nil, err
 	}
+	if err := r.checkWeights(previous); err != nil {
+		return nil, err
+	}
 	r.tally.Rules = protocol.FormatOf(r.settled.Summary())
 	r.tally.Upgraded = r.tally.Rules > before.GetVersion()
 	if version := x.network.GetVersion(); version != r.tally.Rules {

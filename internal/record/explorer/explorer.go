@@ -75,6 +75,7 @@ func New(ctx context.Context, c *client.Client) *Explorer {
 		"/books":                          (*Explorer).books,
 		"/ranking":                        (*Explorer).latestRanking,
 		"/epochs/{epoch}/ranking":         (*Explorer).ranking,
+		"/weights":                        (*Explorer).weights,
 		"/keepers":                        (*Explorer).keepers,
 		"/odds":                           (*Explorer).calculator,
 		"/search":                         (*Explorer).search,
@@ -87,8 +88,9 @@ func New(ctx context.Context, c *client.Client) *Explorer {
 		}
 	}
 	x.mux.HandleFunc("GET /hosts/{host}/statement.csv", x.download)
-	x.mux.HandleFunc("GET /network.json", x.networkFile)
-	x.mux.Handle("GET /assets/{file}", http.FileServerFS(assets))
+	x.mux.Handle("GET /proof/{epoch}/{host...}", forAnyOrigin(http.HandlerFunc(x.weightProof)))
+	x.mux.Handle("GET /network.json", forAnyOrigin(http.HandlerFunc(x.networkFile)))
+	x.mux.Handle("GET /assets/{file}", forAnyOrigin(http.FileServerFS(assets)))
 	return x
 }
 

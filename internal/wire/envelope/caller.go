@@ -151,6 +151,16 @@ func (c Caller) ProveLines(ctx context.Context, r *pb.ProveLinesRequest) (*pb.Pr
 	return call[pb.ProveLinesResponse](ctx, c, api.ProofServiceProveLinesProcedure, r)
 }
 
+// ProveWeight is part of ProofService.
+func (c Caller) ProveWeight(ctx context.Context, r *pb.ProveWeightRequest) (*pb.ProveWeightResponse, error) {
+	return call[pb.ProveWeightResponse](ctx, c, api.ProofServiceProveWeightProcedure, r)
+}
+
+// ListWeights is part of ProofService.
+func (c Caller) ListWeights(ctx context.Context, r *pb.ListWeightsRequest) (*pb.ListWeightsResponse, error) {
+	return call[pb.ListWeightsResponse](ctx, c, api.ProofServiceListWeightsProcedure, r)
+}
+
 // GetProof is part of ProofService.
 func (c Caller) GetProof(ctx context.Context, r *pb.GetProofRequest) (*pb.GetProofResponse, error) {
 	return call[pb.GetProofResponse](ctx, c, api.ProofServiceGetProofProcedure, r)

@@ -89,6 +89,8 @@ var rules = map[string]rule{
 	api.ProofServiceGetHeadProcedure:         lookUp,
 	api.ProofServiceProveLinesProcedure:      lookUp,
 	api.ProofServiceGetFeedProcedure:         page,
+	api.ProofServiceProveWeightProcedure:     lookUp,
+	api.ProofServiceListWeightsProcedure:     page,
 	api.ProofServiceGetPrefixProcedure:       lookUp,
 	api.OperatorServiceGetSettingsProcedure:  lookUp,
 	api.OperatorServiceListAccountsProcedure: page,

@@ -23,15 +23,17 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Facts, lines or a weight, with all that is needed to verify them from the network file.
+// Facts, lines or weights, with all that is needed to verify them from the network file.
 type Proof struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Version    uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Inclusions []*Inclusion           `protobuf:"bytes,2,rep,name=inclusions,proto3" json:"inclusions,omitempty"`
 	// A signed note. Absent if there is no inclusion.
-	Head          string       `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
-	Statement     *SignedLines `protobuf:"bytes,50,opt,name=statement,proto3" json:"statement,omitempty"`
-	Weight        *WeightProof `protobuf:"bytes,70,opt,name=weight,proto3" json:"weight,omitempty"`
+	Head      string       `protobuf:"bytes,3,opt,name=head,proto3" json:"head,omitempty"`
+	Statement *SignedLines `protobuf:"bytes,50,opt,name=statement,proto3" json:"statement,omitempty"`
+	Weight    *WeightProof `protobuf:"bytes,70,opt,name=weight,proto3" json:"weight,omitempty"`
+	// A whole table of weights: all its pages, in order.
+	WeightPages   []*WeightPage `protobuf:"bytes,71,rep,name=weight_pages,json=weightPages,proto3" json:"weight_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *Proof) GetStatement() *SignedLines {
 func (x *Proof) GetWeight() *WeightProof {
 	if x != nil {
 		return x.Weight
+	}
+	return nil
+}
+
+func (x *Proof) GetWeightPages() []*WeightPage {
+	if x != nil {
+		return x.WeightPages
 	}
 	return nil
 }
@@ -274,7 +283,7 @@ type WeightProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *SignedWeights         `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// The key's own row, or else the one before its place. The last row counts as before the first. Absent if the tree is empty.
+	// The key's own row, which then leaves out its key. Or else the one before its place, which the last row is for the first. Absent if the tree is empty.
 	Row *WeightRow `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
 	// The key of the row that follows.
 	NextKey []byte `protobuf:"bytes,4,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
@@ -612,7 +621,7 @@ func (x *Fork) GetPrefix() *Prefix {
 	return nil
 }
 
-// One keeper's part of a head, or of lines, that a majority signs. It passes only between keepers.
+// One keeper's part of a head, lines or weights that a majority signs. It passes only between keepers.
 type Cosignature struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The head, if it is one, under the keeper's own signature.
@@ -862,6 +871,202 @@ func (x *ProveLinesResponse) GetStatement() *SignedLines {
 	return nil
 }
 
+type ProveWeightRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 is the last settled one.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A name or a key. Only a key can be proven to have no row.
+	Host          string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveWeightRequest) Reset() {
+	*x = ProveWeightRequest{}
+	mi := &file_assay_v1_proof_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveWeightRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveWeightRequest) ProtoMessage() {}
+
+func (x *ProveWeightRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveWeightRequest.ProtoReflect.Descriptor instead.
+func (*ProveWeightRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ProveWeightRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ProveWeightRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+type ProveWeightResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proof         *Proof                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveWeightResponse) Reset() {
+	*x = ProveWeightResponse{}
+	mi := &file_assay_v1_proof_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveWeightResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveWeightResponse) ProtoMessage() {}
+
+func (x *ProveWeightResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveWeightResponse.ProtoReflect.Descriptor instead.
+func (*ProveWeightResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ProveWeightResponse) GetProof() *Proof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+type ListWeightsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 is the last settled one.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The place of the page's first row, which is a multiple of 4,096. The head says how many rows there are.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWeightsRequest) Reset() {
+	*x = ListWeightsRequest{}
+	mi := &file_assay_v1_proof_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWeightsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWeightsRequest) ProtoMessage() {}
+
+func (x *ListWeightsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWeightsRequest.ProtoReflect.Descriptor instead.
+func (*ListWeightsRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListWeightsRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ListWeightsRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type ListWeightsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          *WeightPage            `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWeightsResponse) Reset() {
+	*x = ListWeightsResponse{}
+	mi := &file_assay_v1_proof_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWeightsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWeightsResponse) ProtoMessage() {}
+
+func (x *ListWeightsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_proof_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWeightsResponse.ProtoReflect.Descriptor instead.
+func (*ListWeightsResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListWeightsResponse) GetPage() *WeightPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 type GetHeadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -870,7 +1075,7 @@ type GetHeadRequest struct {
 
 func (x *GetHeadRequest) Reset() {
 	*x = GetHeadRequest{}
-	mi := &file_assay_v1_proof_proto_msgTypes[13]
+	mi := &file_assay_v1_proof_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1087,7 @@ func (x *GetHeadRequest) String() string {
 func (*GetHeadRequest) ProtoMessage() {}
 
 func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[13]
+	mi := &file_assay_v1_proof_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1100,7 @@ func (x *GetHeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadRequest.ProtoReflect.Descriptor instead.
 func (*GetHeadRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{13}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{17}
 }
 
 type GetHeadResponse struct {
@@ -907,7 +1112,7 @@ type GetHeadResponse struct {
 
 func (x *GetHeadResponse) Reset() {
 	*x = GetHeadResponse{}
-	mi := &file_assay_v1_proof_proto_msgTypes[14]
+	mi := &file_assay_v1_proof_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1124,7 @@ func (x *GetHeadResponse) String() string {
 func (*GetHeadResponse) ProtoMessage() {}
 
 func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[14]
+	mi := &file_assay_v1_proof_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1137,7 @@ func (x *GetHeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHeadResponse.ProtoReflect.Descriptor instead.
 func (*GetHeadResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{14}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetHeadResponse) GetHead() string {
@@ -953,7 +1158,7 @@ type GetPrefixRequest struct {
 
 func (x *GetPrefixRequest) Reset() {
 	*x = GetPrefixRequest{}
-	mi := &file_assay_v1_proof_proto_msgTypes[15]
+	mi := &file_assay_v1_proof_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1170,7 @@ func (x *GetPrefixRequest) String() string {
 func (*GetPrefixRequest) ProtoMessage() {}
 
 func (x *GetPrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[15]
+	mi := &file_assay_v1_proof_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1183,7 @@ func (x *GetPrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPrefixRequest.ProtoReflect.Descriptor instead.
 func (*GetPrefixRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{15}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetPrefixRequest) GetSize() uint64 {
@@ -1004,7 +1209,7 @@ type GetPrefixResponse struct {
 
 func (x *GetPrefixResponse) Reset() {
 	*x = GetPrefixResponse{}
-	mi := &file_assay_v1_proof_proto_msgTypes[16]
+	mi := &file_assay_v1_proof_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1221,7 @@ func (x *GetPrefixResponse) String() string {
 func (*GetPrefixResponse) ProtoMessage() {}
 
 func (x *GetPrefixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[16]
+	mi := &file_assay_v1_proof_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1234,7 @@ func (x *GetPrefixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPrefixResponse.ProtoReflect.Descriptor instead.
 func (*GetPrefixResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{16}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetPrefixResponse) GetPrefix() *Prefix {
@@ -1051,7 +1256,7 @@ type GetFeedRequest struct {
 
 func (x *GetFeedRequest) Reset() {
 	*x = GetFeedRequest{}
-	mi := &file_assay_v1_proof_proto_msgTypes[17]
+	mi := &file_assay_v1_proof_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1268,7 @@ func (x *GetFeedRequest) String() string {
 func (*GetFeedRequest) ProtoMessage() {}
 
 func (x *GetFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[17]
+	mi := &file_assay_v1_proof_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1281,7 @@ func (x *GetFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFeedRequest.ProtoReflect.Descriptor instead.
 func (*GetFeedRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{17}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetFeedRequest) GetFrom() *FeedPlace {
@@ -1105,7 +1310,7 @@ type GetFeedResponse struct {
 
 func (x *GetFeedResponse) Reset() {
 	*x = GetFeedResponse{}
-	mi := &file_assay_v1_proof_proto_msgTypes[18]
+	mi := &file_assay_v1_proof_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1322,7 @@ func (x *GetFeedResponse) String() string {
 func (*GetFeedResponse) ProtoMessage() {}
 
 func (x *GetFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_proof_proto_msgTypes[18]
+	mi := &file_assay_v1_proof_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1335,7 @@ func (x *GetFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFeedResponse.ProtoReflect.Descriptor instead.
 func (*GetFeedResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_proof_proto_rawDescGZIP(), []int{18}
+	return file_assay_v1_proof_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetFeedResponse) GetItems() []*FeedItem {
@@ -1151,7 +1356,7 @@ var File_assay_v1_proof_proto protoreflect.FileDescriptor
 
 const file_assay_v1_proof_proto_rawDesc = "" +
 	"\n" +
-	"\x14assay/v1/proof.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\xce\x01\n" +
+	"\x14assay/v1/proof.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\x87\x02\n" +
 	"\x05Proof\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\n" +
@@ -1159,7 +1364,8 @@ const file_assay_v1_proof_proto_rawDesc = "" +
 	"inclusions\x12\x12\n" +
 	"\x04head\x18\x03 \x01(\tR\x04head\x123\n" +
 	"\tstatement\x182 \x01(\v2\x15.assay.v1.SignedLinesR\tstatement\x12-\n" +
-	"\x06weight\x18F \x01(\v2\x15.assay.v1.WeightProofR\x06weight\"\xa1\x01\n" +
+	"\x06weight\x18F \x01(\v2\x15.assay.v1.WeightProofR\x06weight\x127\n" +
+	"\fweight_pages\x18G \x03(\v2\x14.assay.v1.WeightPageR\vweightPages\"\xa1\x01\n" +
 	"\tWeightRow\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1210,7 +1416,17 @@ const file_assay_v1_proof_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\fR\x04host\x12\x14\n" +
 	"\x05lines\x18\x03 \x03(\rR\x05lines\"I\n" +
 	"\x12ProveLinesResponse\x123\n" +
-	"\tstatement\x18\x01 \x01(\v2\x15.assay.v1.SignedLinesR\tstatement\"\x10\n" +
+	"\tstatement\x18\x01 \x01(\v2\x15.assay.v1.SignedLinesR\tstatement\">\n" +
+	"\x12ProveWeightRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\"<\n" +
+	"\x13ProveWeightResponse\x12%\n" +
+	"\x05proof\x18\x01 \x01(\v2\x0f.assay.v1.ProofR\x05proof\"@\n" +
+	"\x12ListWeightsRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"?\n" +
+	"\x13ListWeightsResponse\x12(\n" +
+	"\x04page\x18\x01 \x01(\v2\x14.assay.v1.WeightPageR\x04page\"\x10\n" +
 	"\x0eGetHeadRequest\"%\n" +
 	"\x0fGetHeadResponse\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\tR\x04head\"C\n" +
@@ -1224,12 +1440,14 @@ const file_assay_v1_proof_proto_rawDesc = "" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\"Y\n" +
 	"\x0fGetFeedResponse\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.assay.v1.FeedItemR\x05items\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature2\xf9\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature2\x9b\x04\n" +
 	"\fProofService\x12F\n" +
 	"\bGetProof\x12\x19.assay.v1.GetProofRequest\x1a\x1a.assay.v1.GetProofResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
 	"ProveLines\x12\x1b.assay.v1.ProveLinesRequest\x1a\x1c.assay.v1.ProveLinesResponse\"\x03\x90\x02\x01\x12C\n" +
-	"\aGetFeed\x12\x18.assay.v1.GetFeedRequest\x1a\x19.assay.v1.GetFeedResponse\"\x03\x90\x02\x01\x12C\n" +
+	"\aGetFeed\x12\x18.assay.v1.GetFeedRequest\x1a\x19.assay.v1.GetFeedResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\vProveWeight\x12\x1c.assay.v1.ProveWeightRequest\x1a\x1d.assay.v1.ProveWeightResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\vListWeights\x12\x1c.assay.v1.ListWeightsRequest\x1a\x1d.assay.v1.ListWeightsResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\aGetHead\x12\x18.assay.v1.GetHeadRequest\x1a\x19.assay.v1.GetHeadResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\tGetPrefix\x12\x1a.assay.v1.GetPrefixRequest\x1a\x1b.assay.v1.GetPrefixResponse\"\x03\x90\x02\x01B2Z0kestrelgrid.example/assay/proto/assay/v1;assayv1b\x06proto3"
 
@@ -1245,64 +1463,75 @@ func file_assay_v1_proof_proto_rawDescGZIP() []byte {
 	return file_assay_v1_proof_proto_rawDescData
 }
 
-var file_assay_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_assay_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_assay_v1_proof_proto_goTypes = []any{
-	(*Proof)(nil),              // 0: assay.v1.Proof
-	(*WeightRow)(nil),          // 1: assay.v1.WeightRow
-	(*SignedWeights)(nil),      // 2: assay.v1.SignedWeights
-	(*WeightProof)(nil),        // 3: assay.v1.WeightProof
-	(*WeightPage)(nil),         // 4: assay.v1.WeightPage
-	(*Inclusion)(nil),          // 5: assay.v1.Inclusion
-	(*Prefix)(nil),             // 6: assay.v1.Prefix
-	(*Fork)(nil),               // 7: assay.v1.Fork
-	(*Cosignature)(nil),        // 8: assay.v1.Cosignature
-	(*GetProofRequest)(nil),    // 9: assay.v1.GetProofRequest
-	(*GetProofResponse)(nil),   // 10: assay.v1.GetProofResponse
-	(*ProveLinesRequest)(nil),  // 11: assay.v1.ProveLinesRequest
-	(*ProveLinesResponse)(nil), // 12: assay.v1.ProveLinesResponse
-	(*GetHeadRequest)(nil),     // 13: assay.v1.GetHeadRequest
-	(*GetHeadResponse)(nil),    // 14: assay.v1.GetHeadResponse
-	(*GetPrefixRequest)(nil),   // 15: assay.v1.GetPrefixRequest
-	(*GetPrefixResponse)(nil),  // 16: assay.v1.GetPrefixResponse
-	(*GetFeedRequest)(nil),     // 17: assay.v1.GetFeedRequest
-	(*GetFeedResponse)(nil),    // 18: assay.v1.GetFeedResponse
-	(*SignedLines)(nil),        // 19: assay.v1.SignedLines
-	(*WeightsHead)(nil),        // 20: assay.v1.WeightsHead
-	(*Fact)(nil),               // 21: assay.v1.Fact
-	(*FeedPlace)(nil),          // 22: assay.v1.FeedPlace
-	(*FeedItem)(nil),           // 23: assay.v1.FeedItem
+	(*Proof)(nil),               // 0: assay.v1.Proof
+	(*WeightRow)(nil),           // 1: assay.v1.WeightRow
+	(*SignedWeights)(nil),       // 2: assay.v1.SignedWeights
+	(*WeightProof)(nil),         // 3: assay.v1.WeightProof
+	(*WeightPage)(nil),          // 4: assay.v1.WeightPage
+	(*Inclusion)(nil),           // 5: assay.v1.Inclusion
+	(*Prefix)(nil),              // 6: assay.v1.Prefix
+	(*Fork)(nil),                // 7: assay.v1.Fork
+	(*Cosignature)(nil),         // 8: assay.v1.Cosignature
+	(*GetProofRequest)(nil),     // 9: assay.v1.GetProofRequest
+	(*GetProofResponse)(nil),    // 10: assay.v1.GetProofResponse
+	(*ProveLinesRequest)(nil),   // 11: assay.v1.ProveLinesRequest
+	(*ProveLinesResponse)(nil),  // 12: assay.v1.ProveLinesResponse
+	(*ProveWeightRequest)(nil),  // 13: assay.v1.ProveWeightRequest
+	(*ProveWeightResponse)(nil), // 14: assay.v1.ProveWeightResponse
+	(*ListWeightsRequest)(nil),  // 15: assay.v1.ListWeightsRequest
+	(*ListWeightsResponse)(nil), // 16: assay.v1.ListWeightsResponse
+	(*GetHeadRequest)(nil),      // 17: assay.v1.GetHeadRequest
+	(*GetHeadResponse)(nil),     // 18: assay.v1.GetHeadResponse
+	(*GetPrefixRequest)(nil),    // 19: assay.v1.GetPrefixRequest
+	(*GetPrefixResponse)(nil),   // 20: assay.v1.GetPrefixResponse
+	(*GetFeedRequest)(nil),      // 21: assay.v1.GetFeedRequest
+	(*GetFeedResponse)(nil),     // 22: assay.v1.GetFeedResponse
+	(*SignedLines)(nil),         // 23: assay.v1.SignedLines
+	(*WeightsHead)(nil),         // 24: assay.v1.WeightsHead
+	(*Fact)(nil),                // 25: assay.v1.Fact
+	(*FeedPlace)(nil),           // 26: assay.v1.FeedPlace
+	(*FeedItem)(nil),            // 27: assay.v1.FeedItem
 }
 var file_assay_v1_proof_proto_depIdxs = []int32{
 	5,  // 0: assay.v1.Proof.inclusions:type_name -> assay.v1.Inclusion
-	19, // 1: assay.v1.Proof.statement:type_name -> assay.v1.SignedLines
+	23, // 1: assay.v1.Proof.statement:type_name -> assay.v1.SignedLines
 	3,  // 2: assay.v1.Proof.weight:type_name -> assay.v1.WeightProof
-	20, // 3: assay.v1.SignedWeights.head:type_name -> assay.v1.WeightsHead
-	2,  // 4: assay.v1.WeightProof.table:type_name -> assay.v1.SignedWeights
-	1,  // 5: assay.v1.WeightProof.row:type_name -> assay.v1.WeightRow
-	2,  // 6: assay.v1.WeightPage.table:type_name -> assay.v1.SignedWeights
-	1,  // 7: assay.v1.WeightPage.rows:type_name -> assay.v1.WeightRow
-	21, // 8: assay.v1.Inclusion.fact:type_name -> assay.v1.Fact
-	6,  // 9: assay.v1.Fork.prefix:type_name -> assay.v1.Prefix
-	0,  // 10: assay.v1.GetProofResponse.proof:type_name -> assay.v1.Proof
-	19, // 11: assay.v1.ProveLinesResponse.statement:type_name -> assay.v1.SignedLines
-	6,  // 12: assay.v1.GetPrefixResponse.prefix:type_name -> assay.v1.Prefix
-	22, // 13: assay.v1.GetFeedRequest.from:type_name -> assay.v1.FeedPlace
-	23, // 14: assay.v1.GetFeedResponse.items:type_name -> assay.v1.FeedItem
-	9,  // 15: assay.v1.ProofService.GetProof:input_type -> assay.v1.GetProofRequest
-	11, // 16: assay.v1.ProofService.ProveLines:input_type -> assay.v1.ProveLinesRequest
-	17, // 17: assay.v1.ProofService.GetFeed:input_type -> assay.v1.GetFeedRequest
-	13, // 18: assay.v1.ProofService.GetHead:input_type -> assay.v1.GetHeadRequest
-	15, // 19: assay.v1.ProofService.GetPrefix:input_type -> assay.v1.GetPrefixRequest
-	10, // 20: assay.v1.ProofService.GetProof:output_type -> assay.v1.GetProofResponse
-	12, // 21: assay.v1.ProofService.ProveLines:output_type -> assay.v1.ProveLinesResponse
-	18, // 22: assay.v1.ProofService.GetFeed:output_type -> assay.v1.GetFeedResponse
-	14, // 23: assay.v1.ProofService.GetHead:output_type -> assay.v1.GetHeadResponse
-	16, // 24: assay.v1.ProofService.GetPrefix:output_type -> assay.v1.GetPrefixResponse
-	20, // [20:25] is the sub-list for method output_type
-	15, // [15:20] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 3: assay.v1.Proof.weight_pages:type_name -> assay.v1.WeightPage
+	24, // 4: assay.v1.SignedWeights.head:type_name -> assay.v1.WeightsHead
+	2,  // 5: assay.v1.WeightProof.table:type_name -> assay.v1.SignedWeights
+	1,  // 6: assay.v1.WeightProof.row:type_name -> assay.v1.WeightRow
+	2,  // 7: assay.v1.WeightPage.table:type_name -> assay.v1.SignedWeights
+	1,  // 8: assay.v1.WeightPage.rows:type_name -> assay.v1.WeightRow
+	25, // 9: assay.v1.Inclusion.fact:type_name -> assay.v1.Fact
+	6,  // 10: assay.v1.Fork.prefix:type_name -> assay.v1.Prefix
+	0,  // 11: assay.v1.GetProofResponse.proof:type_name -> assay.v1.Proof
+	23, // 12: assay.v1.ProveLinesResponse.statement:type_name -> assay.v1.SignedLines
+	0,  // 13: assay.v1.ProveWeightResponse.proof:type_name -> assay.v1.Proof
+	4,  // 14: assay.v1.ListWeightsResponse.page:type_name -> assay.v1.WeightPage
+	6,  // 15: assay.v1.GetPrefixResponse.prefix:type_name -> assay.v1.Prefix
+	26, // 16: assay.v1.GetFeedRequest.from:type_name -> assay.v1.FeedPlace
+	27, // 17: assay.v1.GetFeedResponse.items:type_name -> assay.v1.FeedItem
+	9,  // 18: assay.v1.ProofService.GetProof:input_type -> assay.v1.GetProofRequest
+	11, // 19: assay.v1.ProofService.ProveLines:input_type -> assay.v1.ProveLinesRequest
+	21, // 20: assay.v1.ProofService.GetFeed:input_type -> assay.v1.GetFeedRequest
+	13, // 21: assay.v1.ProofService.ProveWeight:input_type -> assay.v1.ProveWeightRequest
+	15, // 22: assay.v1.ProofService.ListWeights:input_type -> assay.v1.ListWeightsRequest
+	17, // 23: assay.v1.ProofService.GetHead:input_type -> assay.v1.GetHeadRequest
+	19, // 24: assay.v1.ProofService.GetPrefix:input_type -> assay.v1.GetPrefixRequest
+	10, // 25: assay.v1.ProofService.GetProof:output_type -> assay.v1.GetProofResponse
+	12, // 26: assay.v1.ProofService.ProveLines:output_type -> assay.v1.ProveLinesResponse
+	22, // 27: assay.v1.ProofService.GetFeed:output_type -> assay.v1.GetFeedResponse
+	14, // 28: assay.v1.ProofService.ProveWeight:output_type -> assay.v1.ProveWeightResponse
+	16, // 29: assay.v1.ProofService.ListWeights:output_type -> assay.v1.ListWeightsResponse
+	18, // 30: assay.v1.ProofService.GetHead:output_type -> assay.v1.GetHeadResponse
+	20, // 31: assay.v1.ProofService.GetPrefix:output_type -> assay.v1.GetPrefixResponse
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_proof_proto_init() }
@@ -1319,7 +1548,7 @@ func file_assay_v1_proof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_proof_proto_rawDesc), len(file_assay_v1_proof_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

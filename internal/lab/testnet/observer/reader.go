@@ -21,7 +21,7 @@ const (
 	longestPause  = 250 * time.Millisecond
 	// secondRoundEvery is how seldom the larger committee is asked for.
 	secondRoundEvery = 7
-	// statementEvery is the same for a statement. No usual number of keepers divides it, so each is asked.
+	// statementEvery is the same for a statement and a weight. No usual number of keepers divides it, so each is asked.
 	statementEvery = 11
 )
 
@@ -41,6 +41,7 @@ func (o *observer) read(ctx context.Context, reader int) {
 		o.readCommittee(limited, keeper, o.targets.pick(), round)
 		if visit%statementEvery == 0 {
 			o.readNewestLines(limited, keeper, o.targets.pick())
+			o.readWeight(limited, keeper, o.targets.pick())
 		}
 		shown[keeper] = o.readEpoch(limited, keeper, shown[keeper])
 		cancel()
@@ -52,6 +53,16 @@ func (o *observer) readVerdict(ctx context.Context, keeper uint64, t target) {
 	response, err := o.Client.At(keeper).GetVerdict(ctx, &pb.GetVerdictRequest{Epoch: t.epoch, Host: hex.EncodeToString(t.host)})
 	e.Kind = &history.Event_VerdictRead{VerdictRead: history.NewVerdictRead(t.host, response)}
 	o.record.Finish(e, err)
+}
+
+// readWeight records the proof of the weight that a host had in its target's epoch, which the epoch before left it.
+func (o *observer) readWeight(ctx context.Context, keeper uint64, t target) {
+	if t.epoch <= 1 {
+		return
+	}
+	if p, _, err := o.Client.At(keeper).ProveWeight(ctx, t.epoch-1, hex.EncodeToString(t.host)); err == nil {
+		o.record.Write(&history.Event{AtUs: o.record.Now(), Keeper: keeper, Kind: &history.Event_WeightProof{WeightProof: p.GetWeight()}})
+	}
 }
 
 func (o *observer) readCommittee(ctx context.Context, keeper uint64, t target, round uint32) {

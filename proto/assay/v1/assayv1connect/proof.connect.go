@@ -41,6 +41,12 @@ const (
 	ProofServiceProveLinesProcedure = "/assay.v1.ProofService/ProveLines"
 	// ProofServiceGetFeedProcedure is the fully-qualified name of the ProofService's GetFeed RPC.
 	ProofServiceGetFeedProcedure = "/assay.v1.ProofService/GetFeed"
+	// ProofServiceProveWeightProcedure is the fully-qualified name of the ProofService's ProveWeight
+	// RPC.
+	ProofServiceProveWeightProcedure = "/assay.v1.ProofService/ProveWeight"
+	// ProofServiceListWeightsProcedure is the fully-qualified name of the ProofService's ListWeights
+	// RPC.
+	ProofServiceListWeightsProcedure = "/assay.v1.ProofService/ListWeights"
 	// ProofServiceGetHeadProcedure is the fully-qualified name of the ProofService's GetHead RPC.
 	ProofServiceGetHeadProcedure = "/assay.v1.ProofService/GetHead"
 	// ProofServiceGetPrefixProcedure is the fully-qualified name of the ProofService's GetPrefix RPC.
@@ -55,6 +61,10 @@ type ProofServiceClient interface {
 	ProveLines(context.Context, *v1.ProveLinesRequest) (*v1.ProveLinesResponse, error)
 	// Returns a page of the feed of all facts, lines and books, under the signature of a majority of keepers.
 	GetFeed(context.Context, *v1.GetFeedRequest) (*v1.GetFeedResponse, error)
+	// Proves the weight that an epoch's settlement left a host with, or that a key has none.
+	ProveWeight(context.Context, *v1.ProveWeightRequest) (*v1.ProveWeightResponse, error)
+	// Returns a page of all the weights that an epoch's settlement left, under the signature of a majority of keepers.
+	ListWeights(context.Context, *v1.ListWeightsRequest) (*v1.ListWeightsResponse, error)
 	// Returns this keeper's head under its own signature, with or without a quorum.
 	GetHead(context.Context, *v1.GetHeadRequest) (*v1.GetHeadResponse, error)
 	// Shows what a larger tree holds as its first facts.
@@ -93,6 +103,20 @@ func NewProofServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		proveWeight: connect.NewClient[v1.ProveWeightRequest, v1.ProveWeightResponse](
+			httpClient,
+			baseURL+ProofServiceProveWeightProcedure,
+			connect.WithSchema(proofServiceMethods.ByName("ProveWeight")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listWeights: connect.NewClient[v1.ListWeightsRequest, v1.ListWeightsResponse](
+			httpClient,
+			baseURL+ProofServiceListWeightsProcedure,
+			connect.WithSchema(proofServiceMethods.ByName("ListWeights")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		getHead: connect.NewClient[v1.GetHeadRequest, v1.GetHeadResponse](
 			httpClient,
 			baseURL+ProofServiceGetHeadProcedure,
@@ -112,11 +136,13 @@ func NewProofServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // proofServiceClient implements ProofServiceClient.
 type proofServiceClient struct {
-	getProof   *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
-	proveLines *connect.Client[v1.ProveLinesRequest, v1.ProveLinesResponse]
-	getFeed    *connect.Client[v1.GetFeedRequest, v1.GetFeedResponse]
-	getHead    *connect.Client[v1.GetHeadRequest, v1.GetHeadResponse]
-	getPrefix  *connect.Client[v1.GetPrefixRequest, v1.GetPrefixResponse]
+	getProof    *connect.Client[v1.GetProofRequest, v1.GetProofResponse]
+	proveLines  *connect.Client[v1.ProveLinesRequest, v1.ProveLinesResponse]
+	getFeed     *connect.Client[v1.GetFeedRequest, v1.GetFeedResponse]
+	proveWeight *connect.Client[v1.ProveWeightRequest, v1.ProveWeightResponse]
+	listWeights *connect.Client[v1.ListWeightsRequest, v1.ListWeightsResponse]
+	getHead     *connect.Client[v1.GetHeadRequest, v1.GetHeadResponse]
+	getPrefix   *connect.Client[v1.GetPrefixRequest, v1.GetPrefixResponse]
 }
 
 // GetProof calls assay.v1.ProofService.GetProof.
@@ -140,6 +166,24 @@ func (c *proofServiceClient) ProveLines(ctx context.Context, req *v1.ProveLinesR
 // GetFeed calls assay.v1.ProofService.GetFeed.
 func (c *proofServiceClient) GetFeed(ctx context.Context, req *v1.GetFeedRequest) (*v1.GetFeedResponse, error) {
 	response, err := c.getFeed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ProveWeight calls assay.v1.ProofService.ProveWeight.
+func (c *proofServiceClient) ProveWeight(ctx context.Context, req *v1.ProveWeightRequest) (*v1.ProveWeightResponse, error) {
+	response, err := c.proveWeight.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListWeights calls assay.v1.ProofService.ListWeights.
+func (c *proofServiceClient) ListWeights(ctx context.Context, req *v1.ListWeightsRequest) (*v1.ListWeightsResponse, error) {
+	response, err := c.listWeights.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -172,6 +216,10 @@ type ProofServiceHandler interface {
 	ProveLines(context.Context, *v1.ProveLinesRequest) (*v1.ProveLinesResponse, error)
 	// Returns a page of the feed of all facts, lines and books, under the signature of a majority of keepers.
 	GetFeed(context.Context, *v1.GetFeedRequest) (*v1.GetFeedResponse, error)
+	// Proves the weight that an epoch's settlement left a host with, or that a key has none.
+	ProveWeight(context.Context, *v1.ProveWeightRequest) (*v1.ProveWeightResponse, error)
+	// Returns a page of all the weights that an epoch's settlement left, under the signature of a majority of keepers.
+	ListWeights(context.Context, *v1.ListWeightsRequest) (*v1.ListWeightsResponse, error)
 	// Returns this keeper's head under its own signature, with or without a quorum.
 	GetHead(context.Context, *v1.GetHeadRequest) (*v1.GetHeadResponse, error)
 	// Shows what a larger tree holds as its first facts.
@@ -206,6 +254,20 @@ func NewProofServiceHandler(svc ProofServiceHandler, opts ...connect.HandlerOpti
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	proofServiceProveWeightHandler := connect.NewUnaryHandlerSimple(
+		ProofServiceProveWeightProcedure,
+		svc.ProveWeight,
+		connect.WithSchema(proofServiceMethods.ByName("ProveWeight")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	proofServiceListWeightsHandler := connect.NewUnaryHandlerSimple(
+		ProofServiceListWeightsProcedure,
+		svc.ListWeights,
+		connect.WithSchema(proofServiceMethods.ByName("ListWeights")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	proofServiceGetHeadHandler := connect.NewUnaryHandlerSimple(
 		ProofServiceGetHeadProcedure,
 		svc.GetHead,
@@ -228,6 +290,10 @@ func NewProofServiceHandler(svc ProofServiceHandler, opts ...connect.HandlerOpti
 			proofServiceProveLinesHandler.ServeHTTP(w, r)
 		case ProofServiceGetFeedProcedure:
 			proofServiceGetFeedHandler.ServeHTTP(w, r)
+		case ProofServiceProveWeightProcedure:
+			proofServiceProveWeightHandler.ServeHTTP(w, r)
+		case ProofServiceListWeightsProcedure:
+			proofServiceListWeightsHandler.ServeHTTP(w, r)
 		case ProofServiceGetHeadProcedure:
 			proofServiceGetHeadHandler.ServeHTTP(w, r)
 		case ProofServiceGetPrefixProcedure:
@@ -251,6 +317,14 @@ func (UnimplementedProofServiceHandler) ProveLines(context.Context, *v1.ProveLin
 
 func (UnimplementedProofServiceHandler) GetFeed(context.Context, *v1.GetFeedRequest) (*v1.GetFeedResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.ProofService.GetFeed is not implemented"))
+}
+
+func (UnimplementedProofServiceHandler) ProveWeight(context.Context, *v1.ProveWeightRequest) (*v1.ProveWeightResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.ProofService.ProveWeight is not implemented"))
+}
+
+func (UnimplementedProofServiceHandler) ListWeights(context.Context, *v1.ListWeightsRequest) (*v1.ListWeightsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.ProofService.ListWeights is not implemented"))
 }
 
 func (UnimplementedProofServiceHandler) GetHead(context.Context, *v1.GetHeadRequest) (*v1.GetHeadResponse, error) {
