@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/bounded"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -22,8 +24,10 @@ type bulletinStream struct {
 	encoded []byte
 	// earlyAfter is the last revision after which it has sent early news.
 	earlyAfter uint64
-	// misled is set if the server has sent what is false or stale, or has fallen silent.
+	// misled is set if the server has sent what is false, or nothing current for too long.
 	misled atomic.Bool
+	// due fires unless the next current bulletin comes in time, and overdue then ends the stream.
+	due, overdue *time.Timer
 }
 
 // follow reads one server's stream until that fails, and tells the client's observer why.
@@ -39,7 +43,17 @@ func (s *bulletinStream) follow(ctx context.Context, e *endpoint) error {
 	}
 	s.attempt = c.begin(ctx, e, request, 0)
 	defer s.end()
-	err := s.readClocks()
+	s.overdue = time.AfterFunc(schedule.Limit+c.crowdSlack(), func() {
+		s.misled.Store(true)
+		s.cancel(errStale)
+	})
+	defer s.overdue.Stop()
+	s.due = time.AfterFunc(s.readingLimit(), s.judgeLateness)
+	defer s.due.Stop()
+	_, err := e.open(s.ctx)
+	if err == nil {
+		err = s.awaitClocks()
+	}
 	if err == nil {
 		request.KnownGeneration, request.KnownRelays = c.cluster.knownGeneration(), c.Relays().GetGeneration()
 		err = s.receive(request)
@@ -48,17 +62,43 @@ func (s *bulletinStream) follow(ctx context.Context, e *endpoint) error {
 	return err
 }
 
+// judgeLateness ends a late stream at once only if its server seems dead. A machine accepts a dial whatever its load.
+// After that a crowd may be ahead in its queue, and a handshake with the next server would only join the end of another.
+func (s *bulletinStream) judgeLateness() {
+	hadOpened, server := s.subscription.noteLate(s), s.facts()
+	switch {
+	case !server.Accepted && !server.Connected:
+		s.cancel(errLate)
+	case hadOpened && time.Since(server.HeardAt) >= s.staleLimit():
+		s.overdue.Reset(0)
+	}
+}
+
+func (s *bulletinStream) staleLimit() time.Duration { return staleAfter + s.client.crowdSlack() }
+
+func (s *bulletinStream) readingLimit() time.Duration { return clocksLimit + s.client.crowdSlack() }
+
+// awaitClocks asks until an answer is quick enough to be a reading, with one question under way at a time.
+func (s *bulletinStream) awaitClocks() error {
+	for {
+		if err := s.readClocks(); !errors.Is(err, errSlowReading) {
+			return err
+		}
+	}
+}
+
 func (s *bulletinStream) readClocks() error {
-	ctx, cancel := context.WithTimeout(s.ctx, clocksLimit+s.client.crowdSlack())
-	defer cancel()
 	cluster := s.client.cluster
 	request := &pb.ReadClocksRequest{Nonce: make([]byte, bulletins.NonceSize), KnownGeneration: cluster.knownGeneration()}
 	_, _ = rand.Read(request.GetNonce()) // it never fails
 	answer, askedAt := new(pb.ReadClocksResponse), time.Now()
-	if err := callForUnsigned(ctx, api.BulletinServiceReadClocksProcedure, request, answer); err != nil {
+	if err := callForUnsigned(s.ctx, api.BulletinServiceReadClocksProcedure, request, answer); err != nil {
 		return err
 	}
 	cluster.learn(answer.GetRoster())
+	if time.Since(askedAt) > s.readingLimit() {
+		return errSlowReading
+	}
 	present, err := cluster.checker().Clocks(request.GetNonce(), answer, time.Since(askedAt))
 	if err != nil {
 		s.misled.Store(true)
@@ -73,26 +113,24 @@ func (c *cluster) checker() bulletins.Checker {
 }
 
 func (s *bulletinStream) receive(request *pb.StreamBulletinsRequest) error {
-	overdue := time.AfterFunc(clocksLimit+s.client.crowdSlack(), func() {
-		s.misled.Store(true)
-		s.cancel(errStale)
-	})
-	defer overdue.Stop()
 	return streamFrom(s.ctx, request, func(message *pb.StreamBulletinsResponse) error {
 		news, err := s.check(message)
-		var age time.Duration
-		if err == nil {
-			age = s.subscription.offer(s, message.GetBulletin(), news)
-		}
-		if err != nil || age > staleAfter+s.client.crowdSlack() {
+		if err != nil {
 			s.misled.Store(true)
-			return cmp.Or(err, errStale)
+			return err
+		}
+		age := s.subscription.offer(s, message.GetBulletin(), news)
+		if age > s.staleLimit() {
+			s.due.Reset(0)
+			return nil
 		}
 		s.takeEarly(news, message.GetEarlyNews())
-		overdue.Reset(bulletinBeat + staleAfter + s.client.crowdSlack() - max(age, 0))
+		dueIn := bulletinBeat + s.staleLimit() - max(age, 0)
+		s.due.Reset(dueIn)
+		s.overdue.Reset(dueIn + schedule.Limit)
 		// A bulletin from the future shows that this machine's clock has stood still.
 		if s.subscription.isClockDue() || age < -time.Second {
-			return s.readClocks()
+			return s.awaitClocks()
 		}
 		return nil
 	})

@@ -42,6 +42,7 @@ const (
 
 var (
 	errStale        = errors.New("its bulletins are stale")
+	errSlowReading  = errors.New("it has taken too long to read the clocks")
 	bulletinService = api.NewBulletinServiceClient(boundEndpoint{}, anyEndpoint, envelope.ClientOptions(maxBulletinBytes))
 )
 
@@ -91,8 +92,8 @@ type subscription struct {
 	// idle is set while the rules have no bulletins. onServed fires when keepers have shown in another way that they serve.
 	idle     atomic.Bool
 	onServed wake.Signal
-	// failures counts the tries at a stream that have ended.
-	failures atomic.Int64
+	// setbacks counts how often a stream has ended, or has been late to open.
+	setbacks atomic.Int64
 	// corrections counts the readings that have moved the clock.
 	corrections atomic.Int64
 
@@ -105,14 +106,20 @@ type subscription struct {
 	beforeSeal *time.Timer
 	// early is one keeper's news of a challenge that newest lacks, until the host takes them.
 	early *pb.News
-	// alive has the revision of each stream that has brought a current bulletin, and has not ended.
-	alive map[*bulletinStream]uint64
+	// alive has each stream that has brought a current bulletin, and has not ended.
+	alive map[*bulletinStream]progress
 	// pauses follow the streams that fail.
 	pauses retry.Pauses
 }
 
+// progress is how far a stream has come. It is late from when a current bulletin is due until one comes.
+type progress struct {
+	revision uint64
+	isLate   bool
+}
+
 func (c *Client) subscribe() *subscription {
-	return &subscription{client: c, alive: map[*bulletinStream]uint64{}, pauses: retry.Doubling(firstStreamPause, bulletinBeat)}
+	return &subscription{client: c, alive: map[*bulletinStream]progress{}, pauses: retry.Doubling(firstStreamPause, bulletinBeat)}
 }
 
 // run follows the client's paths until ctx ends.
@@ -224,11 +231,11 @@ func (s *subscription) keepStream(ctx context.Context, e *endpoint) {
 		if wasAlive && time.Since(openedAt) > bulletinBeat {
 			s.pauses.Reset()
 		}
-		isToBlame, pause := len(s.alive) > 0 || !wasAlive && !isServersRefusal(err), s.pauses.NextBackOff()
+		isAnotherOnTime := slices.ContainsFunc(slices.Collect(maps.Values(s.alive)), func(p progress) bool { return !p.isLate })
+		isToBlame, pause := isAnotherOnTime || !wasAlive && !isServersRefusal(err), s.pauses.NextBackOff()
 		s.mu.Unlock()
 		isToBlame = isToBlame && refusalOf(err).GetReason() != pb.Reason_REASON_OVERLOADED
-		s.failures.Add(1)
-		s.onChange.Fire()
+		s.noteSetback()
 		if wake.Sleep(ctx, retry.Jitter(pause), served) && isToBlame && !s.idle.Load() {
 			s.client.route.fault(e)
 			// One that is only down gets its hosts back later.
@@ -240,20 +247,42 @@ func (s *subscription) keepStream(ctx context.Context, e *endpoint) {
 	}
 }
 
+// noteSetback wakes those that wait for the first streams, so that they poll meanwhile.
+func (s *subscription) noteSetback() {
+	s.setbacks.Add(1)
+	s.onChange.Fire()
+}
+
+// noteLate reports whether a stream whose bulletin is late has had a current one before.
+func (s *subscription) noteLate(stream *bulletinStream) (hadOpened bool) {
+	s.mu.Lock()
+	was, hadOpened := s.alive[stream]
+	if hadOpened {
+		s.alive[stream] = progress{revision: was.revision, isLate: true}
+	}
+	s.mu.Unlock()
+	if !hadOpened {
+		s.noteSetback()
+	}
+	return hadOpened
+}
+
 func isServersRefusal(err error) bool { return isRefusal(err) || connect.IsWireError(err) }
 
-// offer keeps a stream's bulletin, unless it is outdated, and returns its age.
+// offer keeps a stream's bulletin, unless it is outdated, and returns its age. A stream's first must be current. After that, late news are better than none.
 func (s *subscription) offer(from *bulletinStream, b *pb.Bulletin, news *pb.News) (age time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, e := s.clock.now(), news.GetEpoch()
 	age = time.Duration(now-b.GetStamp()) * time.Millisecond
+	_, hadOpened := s.alive[from]
+	isStale := age > from.staleLimit()
 	// A sound server can be a revision behind the keepers for a moment, and then sends the next at once.
-	if e.GetRevision() < s.clock.Revision || age > staleAfter+s.client.crowdSlack() {
+	if e.GetRevision() < s.clock.Revision || isStale && !hadOpened {
 		return age
 	}
 	defer s.onChange.Fire()
-	s.alive[from] = e.GetRevision()
+	s.alive[from] = progress{revision: e.GetRevision(), isLate: isStale}
 	if b.GetIndex() <= s.newest.Index {
 		return age
 	}
@@ -276,7 +305,7 @@ func (s *subscription) leaveIfBehind(ahead *endpoint, revision uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for stream, has := range s.alive {
-		if stream.endpoint == home && has < revision {
+		if stream.endpoint == home && has.revision < revision {
 			s.client.route.move(home, ahead)
 		}
 	}

@@ -32,7 +32,9 @@ type newsServer struct {
 	forges, replays bool
 	// silentFrom is when it sends no more, if that is set.
 	silentFrom time.Duration
-	hosts      uint32
+	// laggingFrom, if set, is when it begins to hold bulletins back by behind.
+	laggingFrom time.Duration
+	hosts       uint32
 }
 
 func (s *newsServer) bulletinAt(at time.Duration) *pb.StreamBulletinsResponse {
@@ -57,7 +59,10 @@ func (m *mock) StreamBulletins(ctx context.Context, r *pb.StreamBulletinsRequest
 
 func (m *mock) streamBulletins(ctx context.Context, r *pb.StreamBulletinsRequest, send func(*pb.StreamBulletinsResponse) error) error {
 	for s := m.news; ctx.Err() == nil; {
-		at := time.Since(s.start) - s.behind
+		at := time.Since(s.start)
+		if at >= s.laggingFrom {
+			at -= s.behind
+		}
 		if s.silentFrom == 0 || at < s.silentFrom {
 			if err := send(s.bulletinAt(at)); err != nil {
 				return err

@@ -5,12 +5,12 @@ import (
 	"crypto/ecdh"
 	"crypto/rand"
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -284,17 +284,173 @@ func TestACrowdWhosePathsAreAllSlowDialsNoFurtherRelay(t *testing.T) {
 	})
 }
 
-// journal/one-scheduler.md has what this costs real relays.
-func TestKnownIssueHostsOfStarvedRelaysDialThemInTurn(t *testing.T) {
+// starve has relays answer everything after some time, a ping too.
+func starve(relays []*mock, delay time.Duration) {
+	for _, m := range relays {
+		m.delay.Store(int64(delay))
+	}
+}
+
+// journal/slow-is-not-dead.md has what further dials cost real relays.
+func TestHostsOfStarvedRelaysDoNotDialThemInTurn(t *testing.T) {
+	for hosts, paths := range map[uint32]int32{1500: 3, 12_000: 2} {
+		t.Run(fmt.Sprint(hosts), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				c, relays := newRelaysOfACrowd(t)
+				for _, m := range relays {
+					m.news.hosts, m.news.laggingFrom, m.news.behind = hosts, time.Minute, 2*staleAfter
+				}
+				// They are starved as the host starts, and again for a minute in which their bulletins are old.
+				starve(relays, staleAfter)
+				time.AfterFunc(staleAfter, func() { starve(relays, 0) })
+				time.AfterFunc(time.Minute, func() { starve(relays, staleAfter) })
+				followNews(t, c, 2*time.Minute)
+				if dials := total(relays, dialsOf); dials != paths {
+					t.Errorf("for %d paths it made %d dials", paths, dials)
+				}
+			})
+		})
+	}
+}
+
+func TestAHostThatCanOpenNoStreamDialsSeldom(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		c, relays := clientOfRelays(t, 6)
 		for _, m := range relays {
 			m.news = &newsServer{keepers: relays, start: time.Now()}
-			m.delay.Store(int64(10 * time.Second))
 		}
+		starve(relays, 10*time.Second)
 		sealIn(c, time.Hour, 12_000)
 		followNews(t, c, time.Minute)
-		dials := total(relays, dialsOf)
-		knownbug.Want(t, dials <= 2*2, "for two paths it made %d dials in a minute", dials)
+		if dials := total(relays, dialsOf); dials > 2*2 {
+			t.Errorf("for two paths it made %d dials in a minute", dials)
+		}
 	})
+}
+
+func TestAPathThatStaysLateIsReplacedIfAnotherIsOnTime(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := newRelaysOfACrowd(t)
+		late := c.route.current()
+		relays[0].news.laggingFrom, relays[0].news.behind = time.Second, time.Hour
+		followNews(t, c, bulletinBeat+staleAfter+schedule.Limit+10*time.Second)
+		if paths, _ := c.paths(); slices.Contains(paths, late) || total(relays, dialsOf) != 3 {
+			t.Errorf("after %d dials it is a path: %v", total(relays, dialsOf), slices.Contains(paths, late))
+		}
+	})
+}
+
+// The crowd is too small to explain the wait, so only the answers to pings show that the paths are alive.
+func TestAnUploadKeepsToPathsThatAnswerPingsLate(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 6)
+		c, servers := newClient(t, network, mocks, Options{})
+		must[any](t)(nil, claim(t, c))
+		sealIn(c, 4*time.Minute, 2500)
+		connectPaths(t, c)
+		before := total(servers, dialsOf)
+		time.AfterFunc(2*time.Second, func() { starve(servers, 8*time.Second) })
+		for _, m := range servers {
+			m.onClaim = answerAfter(20 * time.Second)
+		}
+		upload := &pb.PostClaimRequest{Claim: &pb.Claim{Signature: make([]byte, 30*schedule.Segment)}}
+		must[*pb.PostClaimResponse](t)(c.PostClaim(t.Context(), upload))
+		if dials := total(servers, dialsOf) - before; dials > 0 {
+			t.Errorf("it made %d further dials", dials)
+		}
+	})
+}
+
+func TestAHostWhoseSecondAnswerIsSlowDoesNotAskAllKeepers(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := hostOfRelays(t, 4000)
+		c.cluster.confirmation.forHost.Store(true)
+		var questions atomic.Int32
+		for _, m := range relays {
+			m.onQuestion = func(context.Context, *pb.Question) {
+				if questions.Add(1) > 1 {
+					time.Sleep(5 * time.Second)
+				}
+				time.Sleep(time.Millisecond)
+			}
+		}
+		session := &HostSession{Client: c, news: c.subscribe()}
+		must[*pb.WatchResponse](t)(session.confirmWatch(t.Context(), new(pb.WatchRequest), anyGist))
+		if questions.Load() != secondOpinion {
+			t.Errorf("it sent %d questions", questions.Load())
+		}
+	})
+}
+
+// newRelaysOfACrowd returns a client that has called none of six relays, and the relays in its order.
+func newRelaysOfACrowd(t *testing.T) (*Client, []*mock) {
+	network, mocks := startRelays(t, 6)
+	for _, m := range mocks {
+		m.news = &newsServer{keepers: mocks, start: time.Now(), hosts: 24_000}
+	}
+	return newClient(t, network, mocks, Options{})
+}
+
+func firstBulletin(t *testing.T, c *Client) Bulletin {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	next, stop := iter.Pull2(c.Bulletins(ctx))
+	defer stop()
+	b, err, _ := next()
+	return must[Bulletin](t)(b, err)
+}
+
+func TestHostsThatStartTogetherDialOnlyTheirPaths(t *testing.T) {
+	const handshake = 12 * time.Second
+	virtual(t, func(t *testing.T) {
+		c, relays := newRelaysOfACrowd(t)
+		for _, m := range relays {
+			m.handshake = handshake
+		}
+		session, start := c.ForHost(t.Context(), relays[0].signer), time.Now()
+		must[any](t)(nil, claim(t, session.Client))
+		time.Sleep(time.Second)
+		b, alive := session.news.latest()
+		if dials := total(relays, dialsOf); dials != 2 || !alive || b.Within != 0 {
+			t.Errorf("after %v and %d dials a stream is alive: %v, and the time is known within %v", time.Since(start), dials, alive, b.Within)
+		}
+	})
+}
+
+func TestAHostWaitsNoLongerForStreamsThatAreSlowToOpen(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := newRelaysOfACrowd(t)
+		for _, m := range relays {
+			m.news.slowClock = time.Minute
+		}
+		session, start := c.ForHost(t.Context(), relays[0].signer), time.Now()
+		if _, alive := session.news.await(t.Context(), time.Minute, nil); alive || time.Since(start) != clocksLimit {
+			t.Errorf("it polls after %v, and a stream is alive: %v", time.Since(start), alive)
+		}
+	})
+}
+
+func TestPathsThatOpenNoStreamAreReplaced(t *testing.T) {
+	for name, test := range map[string]struct {
+		fail  func(*mock)
+		after time.Duration
+	}{
+		"cut off":         {func(m *mock) { m.cut.Store(true) }, clocksLimit},
+		"hung":            {func(m *mock) { m.paused.Store(true) }, schedule.Limit},
+		"delays the time": {func(m *mock) { m.news.slowClock = clocksLimit + time.Second }, schedule.Limit},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				c, relays := newRelaysOfACrowd(t)
+				paths, _ := c.paths()
+				for _, e := range paths {
+					test.fail(relays[slices.Index(c.route.order, e)])
+				}
+				start := time.Now()
+				if b := firstBulletin(t, c); time.Since(start) > test.after+time.Second || b.Within != 0 {
+					t.Errorf("the first bulletin came after %v, with the time within %v", time.Since(start), b.Within)
+				}
+			})
+		})
+	}
 }

@@ -40,6 +40,7 @@ func (c *Client) ForHost(life context.Context, host protocol.Signer) *HostSessio
 	if len(host.For) == 0 {
 		s.news.host = &host
 	}
+	c.paths() // the first call is to keep to them too
 	go s.news.run(life)
 	return s
 }

@@ -180,7 +180,7 @@ func (s *subscription) await(ctx context.Context, wait time.Duration, wanted fun
 
 // isOpening reports whether one of the first two streams may be on its first try.
 func (s *subscription) isOpening() bool {
-	return s.failures.Load() < min(2, int64(len(s.client.cluster.members.Load().endpoints))) && !s.idle.Load()
+	return s.setbacks.Load() < min(2, int64(len(s.client.cluster.members.Load().endpoints))) && !s.idle.Load()
 }
 
 // awaitLife returns once a stream is alive.

@@ -247,7 +247,7 @@ func (t *tally[T]) note(o opinion[T]) {
 	}
 	if t.timer == nil && o.way != nil && o.counts() {
 		t.slack += max(o.took-t.held, 0)
-		t.timer = time.After(secondWait + t.slack)
+		t.timer = t.endOfTurns()
 	}
 	if o.way == t.client && !o.counts() {
 		t.failure = o.err
@@ -260,6 +260,15 @@ func (t *tally[T]) note(o opinion[T]) {
 		earlier = nil
 	}
 	t.heard[o.keeper] = append([]opinion[T]{o}, earlier[:min(len(earlier), keptOpinions-1)]...)
+}
+
+// endOfTurns returns when to ask all keepers, since one is late. A host never does: its scheduler
+// sends a late question to one further keeper, and in a crowd that is late, all hosts' questions are.
+func (t *tally[T]) endOfTurns() <-chan time.Time {
+	if t.client.route.streamed.Load() {
+		return make(chan time.Time)
+	}
+	return time.After(secondWait + t.slack)
 }
 
 // speakers returns the latest opinion of each keeper that has given one.

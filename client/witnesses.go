@@ -58,8 +58,12 @@ func (c *Client) atOwnEndpoint(ctx context.Context, k *pb.Keeper, carrier bool) 
 }
 
 // seekRosterInForce asks the keepers for their roster, now and then until ctx ends. The network file's may be old, or wait for its new keeper.
+// A client with streams gets it with its news.
 func (c *Client) seekRosterInForce(ctx context.Context) {
-	for pauses := retry.Doubling(inForceAfter, longestPause); !c.fileOnly && wake.Sleep(ctx, pauses.NextBackOff(), nil); {
+	if c.fileOnly || c.route.streamed.Load() {
+		return
+	}
+	for pauses := retry.Doubling(inForceAfter, longestPause); wake.Sleep(ctx, pauses.NextBackOff(), nil); {
 		report(ctx, c.Keepers(), loneWait, c.unobserved().Via)
 	}
 }

@@ -1,6 +1,6 @@
 # Slow is not dead
 
-**Decision.** The client stays as it is for now. [A patch](../experiments/patient-streams) ends the dials of a cold start. It was not taken, since in one run with starved relays it lost 26% of the pay where the present client lost 0.6%, and we do not know why.
+**Decision.** The client stays as it is for now. A patch ends the dials of a cold start. It was not taken, since in one run with starved relays it lost 26% of the pay where the present client lost 0.6%, and we do not know why.
 
 ## The problem
 

@@ -263,10 +263,19 @@ func (c *Call[S]) enter() (Step[S], bool) {
 	return step, true
 }
 
-// mayDial reports whether a call with open tries may make a further connection.
+// mayDial reports whether a call with open tries may make a further connection. A path that has lately shown life is slow, and not dead.
 func (c *Call[S]) mayDial() bool {
-	isOnAPath := func(t *try[S]) bool { return t.Connected && !t.FaultAt.After(t.beganAt) }
-	return !slices.ContainsFunc(c.tries, isOnAPath) || c.reached(c.beganAt.Add(c.pathsAlone()))
+	for _, t := range c.tries {
+		isOnAPath := (t.Connected || t.Accepted) && !t.FaultAt.After(t.beganAt)
+		leaveAt := c.beganAt.Add(c.Wait + c.pathsAlone())
+		if t.HeardAt.After(t.dueAt) {
+			leaveAt = latest(leaveAt, earliest(t.HeardAt.Add(c.longestAlone()), c.overdueAt(t)))
+		}
+		if c.Streamed && isOnAPath && !c.reached(leaveAt) {
+			return false
+		}
+	}
+	return true
 }
 
 // begin opens a try. A copy is greeted first, so that none goes to a server that hangs, or over a link that is full.

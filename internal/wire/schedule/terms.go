@@ -86,17 +86,21 @@ func (t *Terms) crowdQueue() time.Duration {
 	return min(time.Duration(t.Hosts)*queueAHost, t.Queue)
 }
 
-// pathsAlone returns for how long a late call keeps to the connections that its client has. Their streams
+// pathsAlone returns for how long a late call keeps to the connections that its client has, or is making. Their streams
 // would tell if all had failed, so as a rule they are busy with a crowd, whose handshakes would make that worse.
 func (t *Terms) pathsAlone() time.Duration {
-	if !t.Streamed {
-		return 0
+	if t.New { // it may be one of any number that start together
+		return t.longestAlone()
 	}
-	alone := min(AllDials(t.Hosts), Limit/2)
+	return min(AllDials(t.Hosts), t.longestAlone())
+}
+
+// longestAlone bounds that. A path that has shown life since it was asked gets as long after each sign.
+func (t *Terms) longestAlone() time.Duration {
 	if t.Left > 0 {
-		alone = min(alone, t.Left/leftParts)
+		return min(Limit/2, t.Left/leftParts)
 	}
-	return t.Wait + alone
+	return Limit / 2
 }
 
 // wave returns how many silent servers may have one cause.
