@@ -28,6 +28,7 @@ var (
 	inBucket  = pflag.Bool("bucket", false, "keep all but the last day of that year in a store 30 ms away")
 	keep      = pflag.Bool("keep", false, "keep the files")
 	books     = pflag.Bool("books", false, "time only the feed and the books, and with five keepers")
+	weights   = pflag.Bool("weights", false, "time only the proofs of weights, also from a store 30 ms away")
 
 	ctx = context.Background()
 )
@@ -61,6 +62,12 @@ func timeMarket(dir string, hosts int, results *table) {
 		m.booksCommands()
 		return
 	}
+	if *weights {
+		m.play(func() {})
+		m.weightProofs()
+		m.weightProofsFromBucket()
+		return
+	}
 	m.offlineCommands()
 	m.play(func() {
 		m.nodeCalls()
@@ -71,6 +78,7 @@ func timeMarket(dir string, hosts int, results *table) {
 	m.restart("restart after it")
 	m.lookups("settled")
 	m.lookupCommands("settled")
+	m.weightProofs()
 	m.payoutCommands()
 	m.ownerCommands()
 	m.explorerPages()
