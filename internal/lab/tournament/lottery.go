@@ -24,10 +24,12 @@ type Adversary struct {
 	Second bool
 	// Liar has one of the five keepers find every sample right.
 	Liar bool
+	// OnModule makes the puzzle a module, whose bonded samples votes can cover.
+	OnModule bool
 }
 
 // Lottery measures how often the ledger accepts an adversary's claims. Keepers run
-// no sample but the first two until the adversary has done all that it can.
+// no sample but the spot ones until the adversary has done all that it can.
 //
 // Each slot is drawn from its own stretch of the weight line, so a cartel that fills some stretches and
 // misses others holds slots that are not independent. Here it has its exact share of every stretch,
@@ -42,7 +44,11 @@ type Lottery struct {
 func NewLottery(tb testing.TB, adversary Adversary, claims int) *Lottery {
 	const validators, pairWeight = 2 * committee.SecondSlots, 1000
 	weights := append(slices.Repeat([]uint64{1}, validators), make([]uint64, claims)...)
-	l := &Lottery{Net: ledgertest.New(tb, ledgertest.Config{Weights: weights}), adversary: adversary}
+	config := ledgertest.Config{Weights: weights}
+	if adversary.OnModule {
+		config.Module = triedModule(tb, ledgertest.Params().GetCost())
+	}
+	l := &Lottery{Net: ledgertest.New(tb, config), adversary: adversary}
 	l.Unsigned = true
 	if adversary.Liar {
 		l.OnRuling = lie
@@ -79,7 +85,7 @@ func (l *Lottery) Play(name string) (paid int) {
 	l.postForAll(func(p *player) *pb.Command {
 		return p.opening(l.Open().Summary(), *l.Right(l.Open().Standing(p.Public()).GetClaimIndex()))
 	})
-	l.RuleOn(vote.Spot())
+	l.RuleOn(vote.SpotOf(l.Open().Summary()))
 	l.vote(protocol.FirstRound)
 	if l.adversary.Second {
 		all := make([]uint32, len(l.claimants))

@@ -30,8 +30,8 @@ func TestPaddedClaimsAreAcceptedAtTheStatedOdds(t *testing.T) {
 	// The quick form needs a stronger attacker, for its slots to show in a few claims.
 	claims := sized(1500, 4000)
 	trials := sized([]trial{{half, 1, 1}, {0.71, 5, 1}}, []trial{{half, 1, 25}, {half, 5, 100}, {half, 10, 250}, {0.55, 5, 25}, {0.71, 10, 25}})
-	powers := []tournament.Adversary{{}, {PassesValid: true}, {Second: true}, {Second: true, PassesValid: true}}
-	header := "| share | padding % | second committee | valid votes let through | claims | accepted | the odds give | with no attacker |"
+	powers := []tournament.Adversary{{}, {PassesValid: true}, {Second: true}, {Second: true, PassesValid: true}, {OnModule: true}, {Second: true, OnModule: true}}
+	header := "| share | padding % | module | second committee | valid votes let through | claims | accepted | the odds give | with no attacker |"
 	rows := table(t, header, len(trials)*len(powers))
 	for i := range rows {
 		trial, a := trials[i/len(powers)], powers[i%len(powers)]
@@ -88,8 +88,8 @@ func checkOdds(t *testing.T, a tournament.Adversary, claims, paid int) string {
 		}
 	}
 	wantCount(t, "claims accepted", paid, expected)
-	return fmt.Sprintf("| %v | %d | %v | %v | %d | %d | %.1f | %.1f |",
-		a.Share, a.PadPercent, a.Second, a.PassesValid, claims, paid, expected, n*odds.Accepted(done, 0))
+	return fmt.Sprintf("| %v | %d | %v | %v | %v | %d | %d | %.1f | %.1f |",
+		a.Share, a.PadPercent, a.OnModule, a.Second, a.PassesValid, claims, paid, expected, n*odds.Accepted(done, 0))
 }
 
 // captured is an epoch with one opened claim, on which each of 128 validators has one slot, and four in a second committee.
