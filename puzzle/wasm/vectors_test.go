@@ -67,6 +67,7 @@ func TestVectors(t *testing.T) {
 		named("nan", nanJob, first(48)...),
 		named("stack", job, [2]uint64{0, deepest}, [2]uint64{0, deepest + 1}),
 		named("steps", job, [2]uint64{82, lastCost}, [2]uint64{83, lastCost}),
+		named("long", job, [2]uint64{lastLongIndex, lastLongCost}, [2]uint64{lastLongIndex + 1, lastLongCost}),
 	}
 	text := append(must(json.MarshalIndent(vectors, "", "  ")), '\n')
 	if *update {

@@ -3,13 +3,12 @@ import { at } from "../frame.js";
 import { Cursor, leb, type Bytes } from "./binary.js";
 import { Op, among, readInstruction, vector, type Instruction, type Ranges } from "./instructions.js";
 
-export const MAX_STEPS = 1_000_000_000;
 const MAX_STACK = 524_288;
 const FRAME_BASE = 64;
 /** Bulk instructions cost a step for each 2^3 bytes. */
 const BYTES_A_STEP_BITS = 3;
 
-const [I32, F32, F64, V128, NO_RESULT, MUTABLE] = [0x7f, 0x7d, 0x7c, 0x7b, 0x40, 1];
+const [I32, I64, F32, F64, V128, NO_RESULT, MUTABLE] = [0x7f, 0x7e, 0x7d, 0x7c, 0x7b, 0x40, 1];
 const simd = (number: number) => [0xfd, number];
 const [V128_CONST, F32X4_EQ, F64X2_EQ, BITSELECT] = [simd(12), simd(65), simd(71), simd(82)];
 const NAN32 = [0, 0, 0xc0, 0x7f];
@@ -18,7 +17,7 @@ const constant = (value: number) => [Op.i32Const, ...leb(value)];
 
 /** The globals that the rewritten code needs, each with its type and first value. All but two are scratch. */
 const GLOBALS = {
-  stepsLeft: [I32, constant(MAX_STEPS)],
+  steps: [I64, [Op.i64Const, 0]],
   callersStack: [I32, constant(0)],
   length: [I32, constant(0)],
   f32: [F32, [Op.f32Const, ...NAN32]],
@@ -27,7 +26,7 @@ const GLOBALS = {
 } as const;
 type Global = keyof typeof GLOBALS;
 
-/** Their entries in the global section. The first holds the steps that are left. */
+/** Their entries in the global section. The first holds the steps so far. */
 export const ADDED_GLOBALS = Object.values(GLOBALS).map(([type, value]) => [type, MUTABLE, ...value, Op.end]);
 
 const vectors = (...ranges: [number, number?][]): Ranges => ranges.map(([a, b = a]) => [vector(a), vector(b)]);
@@ -54,7 +53,10 @@ const TRAP_IF_TRUE = [Op.if, NO_RESULT, Op.unreachable, Op.end];
 
 /** Rewrites the functions of a module that has `firstGlobal` globals of its own. */
 export class Meter {
-  constructor(private readonly firstGlobal: number) {}
+  constructor(
+    private readonly firstGlobal: number,
+    private readonly mostSteps: number,
+  ) {}
 
   rewrite(body: Uint8Array, params: number): number[] {
     const cursor = new Cursor(body);
@@ -92,8 +94,8 @@ export class Meter {
   }
 
   private charge(steps: Bytes): number[] {
-    const overdrawn = [...this.get("stepsLeft"), ...constant(0), Op.i32LtS];
-    return [...this.update("stepsLeft", steps, Op.i32Sub), ...overdrawn, ...TRAP_IF_TRUE];
+    const overdrawn = [...this.get("steps"), Op.i64Const, ...leb(this.mostSteps), Op.i64GtU];
+    return [...this.update("steps", [...steps, Op.i64ExtendI32U], Op.i64Add), ...overdrawn, ...TRAP_IF_TRUE];
   }
 
   private update(global: Global, operand: Bytes, op: number): number[] {

@@ -1,13 +1,12 @@
 // Runs units of a market's own benchmark with the platform's WebAssembly.
 import { BadInput, reason } from "../errors.js";
-import { MAX_STEPS } from "./body.js";
 import { rewrite } from "./rewrite.js";
 
 const OUTPUT_BYTES = 16;
 
 interface Exports {
   memory: WebAssembly.Memory;
-  stepsLeft: WebAssembly.Global;
+  steps: WebAssembly.Global;
   unit(...args: (bigint | number)[]): number;
 }
 
@@ -40,7 +39,7 @@ export function runUnit(binary: Uint8Array, job: Uint8Array, unit: number, cost:
     const exports = new WebAssembly.Instance(module).exports as unknown as Exports;
     const address = exports.unit(...words, BigInt(unit), cost) >>> 0;
     const output = new Uint8Array(exports.memory.buffer).slice(address, address + OUTPUT_BYTES);
-    return output.length === OUTPUT_BYTES ? { output, steps: MAX_STEPS - Number(exports.stepsLeft.value) } : failed;
+    return output.length === OUTPUT_BYTES ? { output, steps: Number(exports.steps.value) } : failed;
   } catch (error) {
     if (error instanceof WebAssembly.RuntimeError) return failed;
     // This machine's own stack or memory ran out, which says nothing about the unit.

@@ -4,13 +4,14 @@ import { Cursor, leb, list, sized, type Bytes } from "./binary.js";
 import { ADDED_GLOBALS, Meter } from "./body.js";
 
 const MAX_PAGES = 1024;
+const [MAX_STEPS, MAX_LONG_STEPS] = [1_000_000_000, 10_000_000_000];
 const HEADER_BYTES = 8;
 const Section = { type: 1, function: 3, memory: 5, global: 6, export: 7, code: 10 } as const;
 /** The order of all sections but the custom ones, which are dropped. */
 const SECTION_ORDER = [1, 2, 3, 4, 5, 6, 7, 8, 9, 12, 10, 11];
 const [HAS_MAXIMUM, GLOBAL_EXPORT] = [1, 3];
 
-/** The result exports `memory`, `unit`, and `stepsLeft`. */
+/** The result exports `memory`, `unit`, and `steps`. */
 export function rewrite(module: Uint8Array): Uint8Array {
   const file = new Cursor(module);
   const header = file.take(HEADER_BYTES);
@@ -23,10 +24,19 @@ export function rewrite(module: Uint8Array): Uint8Array {
   const firstAdded = globals.number();
   sections.set(Section.global, [...leb(firstAdded + ADDED_GLOBALS.length), ...globals.rest(), ...ADDED_GLOBALS.flat()]);
   sections.set(Section.memory, limitMemory(read(Section.memory)));
-  sections.set(Section.export, chooseExports(read(Section.export), firstAdded));
+  const exports = readExports(read(Section.export));
+  const isLong = !exports.has("unit");
+  sections.set(
+    Section.export,
+    writeExports({
+      memory: exports.get("memory"),
+      unit: exports.get(isLong ? "long_unit" : "unit"),
+      steps: [GLOBAL_EXPORT, ...leb(firstAdded)],
+    }),
+  );
 
   const params = countParams(read(Section.type), read(Section.function));
-  const [code, meter] = [read(Section.code), new Meter(firstAdded)];
+  const [code, meter] = [read(Section.code), new Meter(firstAdded, isLong ? MAX_LONG_STEPS : MAX_STEPS)];
   const bodies = code.list(() => code.sized());
   sections.set(Section.code, list(bodies.map((body, i) => sized(meter.rewrite(body, at(params, i))))));
 
@@ -44,15 +54,17 @@ function limitMemory(section: Cursor): Bytes {
   return list(section.list(limit));
 }
 
-function chooseExports(section: Cursor, stepsGlobal: number): Bytes {
-  const all = section.list(() => ({
-    name: Buffer.from(section.sized()),
-    kind: section.byte(),
-    index: section.number(),
-  }));
-  const kept = all.filter(({ name }) => ["memory", "unit"].includes(name.toString()));
-  kept.push({ name: Buffer.from("stepsLeft"), kind: GLOBAL_EXPORT, index: stepsGlobal });
-  return list(kept.map(({ name, kind, index }) => [...sized(name), kind, ...leb(index)]));
+/** Each export's kind and index, by name. */
+function readExports(section: Cursor): Map<string, Bytes> {
+  return new Map(
+    section.list(() => [Buffer.from(section.sized()).toString(), [section.byte(), ...leb(section.number())]]),
+  );
+}
+
+function writeExports(exports: Record<string, Bytes | undefined>): Bytes {
+  return list(
+    Object.entries(exports).flatMap(([name, target]) => (target ? [[...sized(Buffer.from(name)), ...target]] : [])),
+  );
 }
 
 /** The number of params of each function. */
