@@ -12,17 +12,17 @@ const NO_ABSENCE = create(pb.AbsenceSchema);
 
 export const absenceOf = ({ absence }: pb.Account) => absence ?? NO_ABSENCE;
 
-function change(account: pb.Account, fields: Partial<pb.Absence>): void {
+export function changeAbsence(account: pb.Account, fields: Partial<pb.Absence>): void {
   const absence = { ...absenceOf(account), ...fields };
-  const { leasedUntil, pausedUntil, nextPause, excusedWeight } = absence;
+  const { leasedUntil, pausedUntil, awaitedUntil, nextPause, excusedWeight } = absence;
   absence.unscaled &&= excusedWeight > 0n;
-  account.absence = leasedUntil || pausedUntil || nextPause || excusedWeight ? absence : undefined;
+  account.absence = leasedUntil || pausedUntil || awaitedUntil || nextPause || excusedWeight ? absence : undefined;
 }
 
 /** `first` is the first epoch that has not begun. */
 export function lease(account: pb.Account, first: bigint, epochs: bigint): void {
   const until = first + epochs - 1n;
-  change(account, { leasedUntil: epochs > 0n ? until : least(until, absenceOf(account).leasedUntil) });
+  changeAbsence(account, { leasedUntil: epochs > 0n ? until : least(until, absenceOf(account).leasedUntil) });
 }
 
 export function checkPause({ epoch, pauseUntil, moves }: pb.Goodbye): void {
@@ -37,12 +37,12 @@ export function pause({ accounts, epoch }: Books, { host, pauseUntil }: pb.Goodb
   if (!account || !isKnown(account, epoch)) return;
   const { pausedUntil, nextPause } = absenceOf(account);
   if (pausedUntil === pauseUntil || epoch < nextPause) return;
-  change(account, { pausedUntil: pauseUntil, nextPause: epoch + PAUSE_PARTS * (pauseUntil - epoch + 1n) });
+  changeAbsence(account, { pausedUntil: pauseUntil, nextPause: epoch + PAUSE_PARTS * (pauseUntil - epoch + 1n) });
 }
 
 export function isAbsent(account: pb.Account, epoch: bigint): boolean {
-  const { leasedUntil, pausedUntil } = absenceOf(account);
-  return greatest(leasedUntil, pausedUntil) >= epoch;
+  const { leasedUntil, pausedUntil, awaitedUntil } = absenceOf(account);
+  return [leasedUntil, pausedUntil, awaitedUntil].some((until) => until >= epoch);
 }
 
 /** Carries an absence into the next epoch. A key that is no member has a payout for this alone. */
@@ -54,7 +54,7 @@ export function settleAbsence(
   spoilt = false,
 ): void {
   if (!account.absence) return;
-  const { leasedUntil, pausedUntil, nextPause } = account.absence;
+  const { leasedUntil, pausedUntil, awaitedUntil, nextPause } = account.absence;
   const { excused, excusedWeight, weight, nextWeight, pace } = payout;
   const next = epoch + 1n;
   if (excused && isKnown(account, epoch) && account.weightedEpoch < next) account.weightedEpoch++;
@@ -65,9 +65,10 @@ export function settleAbsence(
     spoilt ? excusedWeight : least((excusedWeight * 4n) / 5n + heldBack, excusedWeight),
     wasAway ? standing - nextWeight : 0n,
   );
-  change(account, {
+  changeAbsence(account, {
     leasedUntil: stays && leasedUntil >= next ? leasedUntil : 0n,
     pausedUntil: stays && pausedUntil >= next ? pausedUntil : 0n,
+    awaitedUntil: stays && awaitedUntil >= next && pace === 0n ? awaitedUntil : 0n,
     nextPause: nextPause > next ? nextPause : 0n,
     excusedWeight: stays && isKnown(account, next) ? kept : 0n,
     unscaled: account.absence.unscaled && pace === 0n,
@@ -75,9 +76,9 @@ export function settleAbsence(
 }
 
 export function markUnscaled(account: pb.Account): void {
-  change(account, { unscaled: true });
+  changeAbsence(account, { unscaled: true });
 }
 
 export function forgetExcusedWeight(account: pb.Account): void {
-  change(account, { excusedWeight: 0n });
+  changeAbsence(account, { excusedWeight: 0n });
 }

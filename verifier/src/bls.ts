@@ -1,5 +1,6 @@
 // The keepers' threshold BLS signatures.
 import { bls12_381 } from "@noble/curves/bls12-381.js";
+import { pairingsCancel } from "./pairing.js";
 import { remembering } from "./remember.js";
 
 const bls = bls12_381.shortSignatures;
@@ -8,25 +9,27 @@ const { Fr } = bls12_381.fields;
 export const SUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 
 /** Whether a BLS signature is valid. */
-export const blsSignedBy = remembering(
-  (key: Uint8Array, message: Uint8Array, signature: Uint8Array) =>
-    isBlsKey(key) && isBlsSignature(signature) && bls.verify(signature, bls.hash(message, SUITE), key),
-);
+export const blsSignedBy = remembering((key: Uint8Array, message: Uint8Array, signature: Uint8Array) => {
+  const [signer, signed] = [keyPoint(key), signaturePoint(signature)];
+  return !!signer && !!signed && pairingsCancel([bls.hash(message, SUITE), signer], [signed.negate(), G2.Point.BASE]);
+});
+
+const keyPoint = remembering((key: Uint8Array) => (key.length === 96 ? pointOf(() => G2.Point.fromBytes(key)) : null));
+const signaturePoint = (bytes: Uint8Array) => (bytes.length === 48 ? pointOf(() => G1.Point.fromBytes(bytes)) : null);
 
 /** Whether the bytes are a BLS public key. */
-export const isBlsKey = remembering((key: Uint8Array) => key.length === 96 && isPoint(G2, key));
+export const isBlsKey = (key: Uint8Array) => keyPoint(key) !== null;
 
 /** Whether the bytes have the form of a BLS signature. */
-export function isBlsSignature(signature: Uint8Array): boolean {
-  return signature.length === 48 && isPoint(G1, signature);
-}
+export const isBlsSignature = (signature: Uint8Array) => signaturePoint(signature) !== null;
 
-function isPoint(group: typeof G1 | typeof G2, bytes: Uint8Array): boolean {
+function pointOf<Point extends { is0(): boolean }>(decode: () => Point): Point | null {
   try {
-    return !group.Point.fromBytes(bytes).is0();
+    const point = decode();
+    return point.is0() ? null : point;
   } catch {
     // The library throws on bytes that are no point of the subgroup.
-    return false;
+    return null;
   }
 }
 

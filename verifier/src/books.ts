@@ -15,6 +15,7 @@ import { chainFact, checkpointHash, holdersHash, networkId } from "./hashes.js";
 import { checkParams } from "./limits.js";
 import { isModuleOf, type Puzzle } from "./puzzle.js";
 import { ServiceClock } from "./service.js";
+import { isInShadow, withoutPrices } from "./shadow.js";
 import { Timetable } from "./timetable.js";
 
 const KNOWN_EPOCHS = 4n;
@@ -103,6 +104,8 @@ export class Books {
   payoutDelayMs: bigint;
   readonly addressKeys: pb.AddressKey[];
   readonly activation: Activation;
+  shadow: pb.Shadow | undefined;
+  readonly inShadow: boolean;
   /** The index and stamp of the entry being applied. */
   index: bigint;
   now: bigint;
@@ -116,7 +119,7 @@ export class Books {
     checkParams(start.version, params);
     demand(isModuleOf(params.puzzle, start.module), "it does not have the module that its params name");
     checkClasses(start, params);
-    checkGrants(start.grants, true);
+    checkGrants(start.version, start.grants, true);
     const usesVersion2 = start.dueAt !== 0n || tableOrigin || accounts.some((account) => account.unpaid > 0n);
     demand(start.version > 1 || !usesVersion2, "it has a field that version 1 lacks");
     demand(start.version < 3 || accounts.every(({ unpaid }) => unpaid === 0n), "it has an unpaid reward");
@@ -134,7 +137,10 @@ export class Books {
     this.startHash = checkpointHash(start);
     this.epoch = start.epoch;
     this.rules = start.version;
-    this.params = this.nextParams = params;
+    this.shadow = start.shadow;
+    this.inShadow = isInShadow(start);
+    this.params = this.inForce(params);
+    this.nextParams = params;
     this.module = this.nextModule = start.module;
     this.origin = tableOrigin ?? create(pb.TableOriginSchema);
     this.timetable = new Timetable(params, start.dueAt);
@@ -173,17 +179,23 @@ export class Books {
     this.now = start.stamp;
     const sum = accounts.reduce((total, account) => total + account.balance + account.bond, 0n);
     demand(sum === this.held && sum <= MAX_INT64, "its totals are not those of its accounts");
+    demand(!this.inShadow || sum === 0n, "it is in shadow, and holds funds");
   }
 
   /** The open epoch's, with the main one first. */
   get classes(): MachineClass[] {
     const others = this.start.classes.map(({ name, params, module, tableOrigin = create(pb.TableOriginSchema) }) => ({
       name,
-      params: withShared(params, this.params),
+      params: this.inForce(withShared(params, this.params)),
       module,
       origin: tableOrigin,
     }));
     return [{ name: MAIN, params: this.params, module: this.module, origin: this.origin }, ...others];
+  }
+
+  /** Some params as the open epoch would have them. */
+  inForce(params: pb.Params): pb.Params {
+    return this.inShadow ? withoutPrices(params) : params;
   }
 
   /** The class of a sealed claim or of an account, which the epoch always has. */
@@ -269,6 +281,8 @@ export class Books {
       a.balance > 0n ||
       a.bond > 0n ||
       a.weight > 0n ||
+      this.inShadow ||
+      a.ban ||
       a.payee?.frozen ||
       a.payee?.closed ||
       (this.rules >= 6 && a.payee?.address);
@@ -310,6 +324,7 @@ export class Books {
       recovery: this.recovery,
       payoutDelayMs: this.payoutDelayMs,
       addressKeys: this.addressKeys,
+      shadow: this.shadow,
       accounts,
       totals,
       factCount: this.start.factCount + BigInt(this.facts.length),

@@ -1,5 +1,6 @@
 // Claims in the work phase, and the choice of those that are sealed.
 import type * as pb from "../gen/assay/v1/record_pb.js";
+import { isBanned } from "./bans.js";
 import { threshold } from "./bls.js";
 import { isKnown, type Books } from "./books.js";
 import type { MachineClass } from "./classes.js";
@@ -92,6 +93,7 @@ export class Pool {
     const ownClass = account?.weight ? account.class : (last?.claim ?? claim).class;
     if (!params || claim.class !== ownClass) return undefined;
     if (!account || claim.score < params.minScore || claim.score > MAX_SCORE) return undefined;
+    if (isBanned(this.books, account, this.books.epoch)) return undefined;
     const quarter = rules === 1 ? 0n : (4n * (now - workAt)) / params.workMs;
     const posts = (last?.quarter === quarter ? last.posts : 0) + newPosts;
     if (posts > MAX_POSTS_PER_QUARTER || (last && claim.score <= last.claim.score)) return undefined;

@@ -1,5 +1,7 @@
 // The framed hash, and the byte and integer helpers that every other part needs.
-import { hash } from "node:crypto";
+import { compare, concat, hex, sha256, u64, utf8 } from "./bytes.js";
+
+export { compare, concat, hex, sha256, u64 };
 
 /** A byte, text or integer field of a framed hash. */
 export type Field = Uint8Array | string | bigint | number;
@@ -9,32 +11,17 @@ export const HASH_BYTES = 32;
 export const MAX_INT64 = 2n ** 63n - 1n;
 export const MAX_UINT64 = 2n ** 64n - 1n;
 
-export function sha256(...parts: Uint8Array[]): Buffer {
-  return hash("sha256", Buffer.concat(parts), "buffer");
-}
-
-/** 8 big-endian bytes, in two's complement. */
-export function u64(n: bigint | number): Buffer {
-  const bytes = Buffer.allocUnsafe(8);
-  bytes.writeBigUInt64BE(BigInt.asUintN(64, BigInt(n)));
-  return bytes;
-}
-
-export function u32(n: number): Buffer {
-  const bytes = Buffer.allocUnsafe(4);
-  bytes.writeUInt32BE(n);
-  return bytes;
-}
+export const u32 = (n: number) => u64(n).subarray(4);
 
 function encode(field: Field): Uint8Array[] {
   if (typeof field === "bigint" || typeof field === "number") return [u64(field)];
-  const bytes = typeof field === "string" ? Buffer.from(field) : field;
+  const bytes = typeof field === "string" ? utf8(field) : field;
   return [u32(bytes.length), bytes];
 }
 
 /** The protocol's `H`. An array stands for its fields in a row, so that long lists need no spread. */
 export function H(tag: string, ...fields: (Field | Field[])[]): Buffer {
-  return sha256(Buffer.concat([`assay/1/${tag}`, ...fields.flat()].flatMap(encode)));
+  return sha256(concat([`assay/1/${tag}`, ...fields.flat()].flatMap(encode)));
 }
 
 /** The protocol's `[list]`: the count, then each item's fields. */
@@ -47,13 +34,8 @@ export function optional(...fields: Field[]): Field[] {
   return fields.some((field) => (field instanceof Uint8Array ? field.length : field)) ? fields : [];
 }
 
-/** Lower-case hex, which sorts as the bytes do and so serves as a map key. */
-export function hex(bytes: Uint8Array): string {
-  return Buffer.from(bytes).toString("hex");
-}
-
 export function same(a: Uint8Array, b: Uint8Array): boolean {
-  return Buffer.compare(a, b) === 0;
+  return compare(a, b) === 0;
 }
 
 /** Scales a 64-bit word to the range from 0 to n-1. */
@@ -82,5 +64,5 @@ export function sum<T>(items: readonly T[], part: (item: T) => bigint): bigint {
 
 /** Whether byte strings stand in strictly rising order. */
 export function isRising(items: readonly Uint8Array[]): boolean {
-  return items.every((item, i) => i === 0 || Buffer.compare(at(items, i - 1), item) < 0);
+  return items.every((item, i) => i === 0 || compare(at(items, i - 1), item) < 0);
 }

@@ -4,6 +4,7 @@ import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
 import { demand } from "./errors.js";
 import { EMPTY, MAX_UINT64, hex, isRising, least, same, sum } from "./frame.js";
+import { FIELDS_A_VERSION } from "./more.js";
 
 const MAX_GRANTS = 64;
 export const HOUR_MS = 3_600_000n;
@@ -18,13 +19,18 @@ const RIGHT_OF_FIELD: Record<string, pb.Right> = {
   hold_epoch: pb.Right.HOLD,
   leases: pb.Right.LEASE,
   freeze: pb.Right.FREEZE,
+  bans: pb.Right.BAN,
+  unbans: pb.Right.BAN,
 };
 
-export function checkGrants(grants: pb.Grant[], mayHaveSpent: boolean): void {
+export const isRight = (version: number, right: pb.Right) =>
+  right in pb.Right && right < (version + 1) * FIELDS_A_VERSION;
+
+export function checkGrants(version: number, grants: pb.Grant[], mayHaveSpent: boolean): void {
   demand(grants.length <= MAX_GRANTS && isRising(grants.map(({ key }) => key)), "its grants are too many, or unsorted");
   for (const { key, rights, until, spent, role } of grants) {
     demand(/^[a-z0-9-]{0,32}$/.test(role), "a grant's role is malformed");
-    const known = rights.every((right, i) => right in pb.Right && right > (rights[i - 1] ?? 0));
+    const known = rights.every((right, i) => isRight(version, right) && right > (rights[i - 1] ?? 0));
     demand(key.length === 32 && known && until >= 0n && (mayHaveSpent || spent.length === 0), "a grant is malformed");
   }
 }

@@ -6,9 +6,7 @@ import { more, whole } from "./more.js";
 
 type Bytes = Uint8Array;
 
-export function networkId(n: pb.Network): Bytes {
-  return H("network", n.name, n.groupKey, n.operatorKey, n.genesisHash);
-}
+export { networkId } from "./network.js";
 
 export function claimHash(network: Bytes, c: pb.Claim): Bytes {
   return H("claim", network, c.epoch, c.challenge, c.host, c.score, c.root, more([pb.ClaimSchema, [c]]));

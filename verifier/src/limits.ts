@@ -9,7 +9,7 @@ export const LATEST_VERSION = 7;
 const WEEK_MS = 604_800_000n;
 const MAX_TEXT_BYTES = 128;
 export const MAX_VOTES = 4096;
-const MAX_TRANSFERS = 10_000;
+export const MAX_TRANSFERS = 10_000;
 export const MAX_CLAIMS = 2 ** 20;
 export const LONGEST_DELAY_MS = 366n * 86_400_000n;
 const LONGEST_LEASE = 65_536n;
@@ -23,6 +23,7 @@ export function checkVersion(what: string, version: number): void {
 
 export function checkParams(version: number, p: Params): void {
   demand(isPuzzle(p) && (version >= 3 || !namesModule(p.puzzle)), "its params have no valid puzzle");
+  demand(!p.shadow, "its params are those of a shadow");
   const ranges: [string, bigint | number, bigint, bigint][] = [
     ["min_score", p.minScore, 1n, MAX_SCORE],
     ["max_claims", p.maxClaims, 1n, BigInt(MAX_CLAIMS)],
@@ -126,6 +127,6 @@ export function checkOrderKeys(version: number, { skipShort, paymentsKey, roster
   demand(!paymentsKey?.length || isUsableKey(paymentsKey), "its payments key is not usable");
 }
 
-function isText(text: string): boolean {
-  return Buffer.byteLength(text) <= MAX_TEXT_BYTES && !/\p{Cc}/u.test(text);
+export function isText(text: string, mostBytes = MAX_TEXT_BYTES): boolean {
+  return Buffer.byteLength(text) <= mostBytes && !/\p{Cc}/u.test(text);
 }

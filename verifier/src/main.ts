@@ -12,7 +12,7 @@ import { verifyPath, type Verified } from "./verify.js";
 const USAGE = `Usage: assay-verifier PATH [--network FILE] [--without-openings] [--json]
        assay-verifier --proof FILE --network FILE [--json]
 
-Recounts an export, or each file in a folder, from its log entries. With --proof, checks a proof of an outcome or a payment.
+Recounts an export, or each file in a folder, from its log entries. With --proof, checks a proof of an outcome, a payment or a weight.
 The exit code is 0 if all agrees, 1 at the first discrepancy, and 2 for bad input or a failed write.`;
 
 const OPTIONS = {

@@ -4,6 +4,7 @@ import * as pb from "../gen/assay/v1/record_pb.js";
 import { lease } from "./absences.js";
 import { checkAddressKey } from "./addresses.js";
 import { checkListings } from "./backups.js";
+import { allowsBans, checkBans, enterBans } from "./bans.js";
 import { blsSignedBy } from "./bls.js";
 import type { Books } from "./books.js";
 import { MAIN, classesAfter, fit } from "./classes.js";
@@ -30,6 +31,7 @@ import { endBar, sharedSubject, useQuota } from "./quota.js";
 import { appoint, checkStep, hasOnly, mayAppoint, takeOver } from "./recovery.js";
 import { amountsHash, idSubject, isSettledByID, keepOrder, roleOf } from "./roles.js";
 import { enterRoster, fitsRoster, isProposal } from "./rosters.js";
+import { checkGoLive, shadowAfter, shadowAllows } from "./shadow.js";
 import { subjectsOf } from "./subjects.js";
 
 /** Throws for an order that no keeper logs in a batch of the given version. */
@@ -44,7 +46,9 @@ export function checkSignedOrder(books: Books, version: number, order: pb.Order)
   checkOrderRows(version, order);
   checkOrder(version, order);
   checkAdditions(order);
-  checkGrants(order.grants, false);
+  checkGrants(version, order.grants, false);
+  checkBans(order);
+  checkGoLive(order);
   checkListings(order.listBackups);
   if (order.addressKey) checkAddressKey(order.addressKey);
   if (roster && version > 1) {
@@ -94,6 +98,7 @@ export function carryOut(books: Books, order: pb.Order, nextToBegin: bigint): bo
   for (const granted of order.grants) endBar(books, quotaSubject(granted.key));
   if (order.paymentsKey) endBar(books, quotaSubject(order.paymentsKey));
   for (const { host, epochs } of order.leases) lease(books.account(host), nextToBegin, epochs);
+  enterBans(books, order, nextToBegin);
   return true;
 }
 
@@ -129,7 +134,7 @@ function enter(books: Books, order: pb.Order, role: string, mayName: boolean, gr
     tryTransfers(books, order, mayName),
   ];
   if (!settings || !keys || !tried || !fitsRoster(books, order) || !allows(books, order)) return false;
-  if (!books.backups.allow(order)) return false;
+  if (!books.backups.allow(order) || !allowsBans(books, order) || !shadowAllows(books, order)) return false;
   const { changed, short } = tried;
   const made = order.transfers.filter((_, place) => !short.includes(place));
   if (grant) {
@@ -142,6 +147,7 @@ function enter(books: Books, order: pb.Order, role: string, mayName: boolean, gr
     keys.grants.set(hex(grant.key), { ...grant, spent });
   }
 
+  if (order.goLive) books.shadow = shadowAfter(books, order.goLive);
   noteFormerGrants(books, keys.grants);
   Object.assign(books, settings, keys);
   if (order.payoutDelayMs && !books.payoutDelayMs) books.delayedIn = books.index;

@@ -149,7 +149,8 @@ export class Owners {
     if (books.rules >= 6 && (epoch + 1n < books.epoch || !isLive(books, { epoch, seenIndex }, subjects))) return;
     const [machine, change] = [this.accountOf(host), { machine: host, newSigner: EMPTY, allowance: token.allowance }];
     if (same(machine.owner, ownerKey) && (name === "" || name === machine.name)) return;
-    const fits = !books.accounts.has(hex(host)) && this.machinesOf(ownerKey) < MAX_MACHINES;
+    const mayGrow = !owner.ban && !books.inShadow;
+    const fits = mayGrow && !books.accounts.has(hex(host)) && this.machinesOf(ownerKey) < MAX_MACHINES;
     if (!fits || !this.mayName(name, owner, machine) || !this.canPay(owner, books.params.fee, [change])) {
       const refusals = (this.refusedEnrolments.get(hex(ownerKey)) ?? 0) + 1;
       this.refusedEnrolments.set(hex(ownerKey), refusals);
@@ -288,7 +289,8 @@ export class Owners {
     if (!consent) return same(machine.owner, owner.key);
     const free = machine.owner.length === 0 && machine.nonce === 0n && !machine.payee?.frozen;
     if (this.books.rules >= 6 && machine.payee?.closed) return false;
-    const { rules, accounts } = this.books;
+    const { rules, accounts, inShadow } = this.books;
+    if (owner.ban || (inShadow && !accounts.has(hex(machine.key)))) return false;
     const harmless = !accounts.has(hex(machine.key)) && (owner.nonce > 0n || hasMark(owner.key));
     const approved = rules < 4 || harmless || mayApprove(this.books, consent.approver);
     return (

@@ -1,6 +1,6 @@
-// Proofs that a majority of keepers stand behind facts, or lines of a statement.
+// Proofs that a majority of keepers stand behind facts, lines of a statement or a weight.
 import type { Proof } from "../gen/assay/v1/proof_pb.js";
-import type { Fact, Network } from "../gen/assay/v1/record_pb.js";
+import type { Network } from "../gen/assay/v1/record_pb.js";
 import { LineSchema, type Line, type SignedLines } from "../gen/assay/v1/statement_pb.js";
 import { blsSignedBy } from "./bls.js";
 import { signedBy } from "./ed25519.js";
@@ -8,6 +8,9 @@ import { demand } from "./errors.js";
 import { H, hex, list, same, sha256 } from "./frame.js";
 import { factHash, networkId } from "./hashes.js";
 import { more } from "./more.js";
+import { climb, leaf } from "./tree.js";
+import { checkPages } from "./weight-pages.js";
+import { checkWeight } from "./weight-proof.js";
 
 const MOST_FACTS = 8;
 const MOST_LINES = 100;
@@ -45,21 +48,6 @@ export function readHead(network: Network, note: string): Head | undefined {
   return head.signers.length > 0 && head.size <= 2n ** 48n ? head : undefined;
 }
 
-const leaf = (network: Network, fact: Fact) => sha256(Uint8Array.of(0), factHash(networkId(network), fact));
-export const node = (left: Uint8Array, right: Uint8Array) => sha256(Uint8Array.of(1), left, right);
-
-/** How many of a tree's leaves lie in its left subtree. */
-export const split = (size: bigint) => 1n << BigInt((size - 1n).toString(2).length - 1);
-
-/** The hash of a tree from one leaf's audit path. */
-function climb(hash: Uint8Array, index: bigint, size: bigint, path: Uint8Array[]): Uint8Array | undefined {
-  const [sibling, rest] = [path.at(-1), path.slice(0, -1)];
-  if (size === 1n || !sibling) return size === 1n && !sibling ? hash : undefined;
-  const k = split(size);
-  const child = index < k ? climb(hash, index, k, rest) : climb(hash, index - k, size - k, rest);
-  return child && (index < k ? node(child, sibling) : node(sibling, child));
-}
-
 /** What the keepers' group signs to prove lines. */
 export function linesHash(network: Uint8Array, lines: readonly Line[]): Uint8Array {
   const fields = (l: Line) => [
@@ -91,7 +79,8 @@ function checkFacts(network: Network, { inclusions, head: note }: Proof): void {
   demand(inclusions.length >= 1 && inclusions.length <= MOST_FACTS, `a proof holds 1 to ${MOST_FACTS} facts`);
   demand(head && head.signers.includes("majority"), "the head lacks the signature of a majority of keepers");
   for (const { fact, path } of inclusions) {
-    const hash = fact && fact.seq < head.size && climb(leaf(network, fact), fact.seq, head.size, path);
+    const hash =
+      fact && fact.seq < head.size && climb(leaf(factHash(networkId(network), fact)), fact.seq, head.size, path);
     demand(hash && same(hash, head.hash), `fact ${fact?.seq} is not in the signed tree`);
   }
 }
@@ -100,5 +89,8 @@ function checkFacts(network: Network, { inclusions, head: note }: Proof): void {
 export function checkProof(network: Network, proof: Proof): void {
   demand(proof.version === 1, `the proof has version ${proof.version}, not 1`);
   if (proof.statement) checkLines(network, proof.statement);
-  if (!proof.statement || proof.inclusions.length > 0) checkFacts(network, proof);
+  if (proof.weight) checkWeight(networkId(network), network.groupKey, proof.weight);
+  if (proof.weightPages.length > 0) checkPages(networkId(network), network.groupKey, proof.weightPages);
+  if (!(proof.statement || proof.weight || proof.weightPages.length) || proof.inclusions.length > 0)
+    checkFacts(network, proof);
 }

@@ -1,16 +1,17 @@
 // Reads a proof's file, and says what it proves.
 import { readFile } from "node:fs/promises";
 import { fromJsonString } from "@bufbuild/protobuf";
-import { ProofSchema, type Proof } from "../gen/assay/v1/proof_pb.js";
+import { ProofSchema, type Proof, type WeightPage, type WeightProof } from "../gen/assay/v1/proof_pb.js";
 import { Outcome, type Fact, type Network } from "../gen/assay/v1/record_pb.js";
 import { LineKind, type Line } from "../gen/assay/v1/statement_pb.js";
 import { BadInput, Discrepancy, reason } from "./errors.js";
 import { hex } from "./frame.js";
 import { checkProof } from "./proof.js";
+import { isOwn } from "./weight-proof.js";
 
 export interface ProofReport {
   ok: boolean;
-  /** One sentence for each fact and line. */
+  /** One sentence for each fact, line and weight. */
   proven: string[];
   discrepancy?: string;
 }
@@ -32,6 +33,16 @@ function describeLine({ epoch, host, kind, amount, total, order }: Line): string
   return `Epoch ${epoch}, host ${hex(host)}: ${LineKind[kind]?.toLowerCase()} ${amount}${cause}. It then held ${total}.`;
 }
 
+function describeWeight({ table, key, row }: WeightProof): string {
+  const [subject, own] = [`Epoch ${table?.head?.epoch}, host ${hex(key)}`, table?.head?.classes[0]];
+  if (!row || !isOwn(row)) return `${subject}: no pace, and no weight afterwards.`;
+  return `${subject}: pace ${row.pace}, and afterwards weight ${row.weight} of ${own?.totalWeight} in class ${row.class || "main"}.`;
+}
+
+function describeTable({ table }: WeightPage): string {
+  return `Epoch ${table?.head?.epoch}: the whole table of weights, with ${table?.head?.rows} rows.`;
+}
+
 export async function verifyProofFile(network: Network, path: string): Promise<ProofReport> {
   const proof = await readProof(path);
   try {
@@ -41,5 +52,14 @@ export async function verifyProofFile(network: Network, path: string): Promise<P
     return { ok: false, proven: [], discrepancy: error.message };
   }
   const facts = proof.inclusions.flatMap(({ fact }) => fact ?? []);
-  return { ok: true, proven: [...facts.map(describeFact), ...(proof.statement?.lines ?? []).map(describeLine)] };
+  const [lines, weights] = [proof.statement?.lines ?? [], proof.weight ? [proof.weight] : []];
+  return {
+    ok: true,
+    proven: [
+      ...facts.map(describeFact),
+      ...lines.map(describeLine),
+      ...weights.map(describeWeight),
+      ...proof.weightPages.slice(0, 1).map(describeTable),
+    ],
+  };
 }

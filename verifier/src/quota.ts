@@ -18,11 +18,14 @@ export function sharedSubject(books: Books, byOperator: boolean, { transfers, le
   return "quota granted";
 }
 
+const rowsOf = ({ transfers, leases, freeze, bans, unbans }: pb.Order) =>
+  transfers.length + leases.length + freeze.length + bans.length + unbans.length;
+
 /** A sum of loads once it has an order's, and its bound. */
-function loadAfter(books: Books, whose: string, { transfers, leases, freeze }: pb.Order) {
+function loadAfter(books: Books, whose: string, order: pb.Order) {
   const hour = books.now / HOUR_MS;
-  const twofold = transfers.filter(({ credit, debit }) => credit > 0n && debit > 0n);
-  const load = Math.max(transfers.length + twofold.length + leases.length + freeze.length, LEAST_LOAD);
+  const twofold = order.transfers.filter(({ credit, debit }) => credit > 0n && debit > 0n);
+  const load = Math.max(rowsOf(order) + twofold.length, LEAST_LOAD);
   const { rows, firstHour } = books.epochUses.get(whose) ?? { rows: 0, firstHour: hour };
   const bound =
     EPOCH_ROWS + EPOCH_ROWS_AN_ACCOUNT * books.start.accounts.length + EPOCH_ROWS_AN_HOUR * Number(hour - firstHour);
@@ -30,9 +33,9 @@ function loadAfter(books: Books, whose: string, { transfers, leases, freeze }: p
 }
 
 /** All keys' usage once it has an order's rows, unless those exceed the key's quota. */
-function usageAfter(books: Books, key: Uint8Array, { transfers, leases, freeze }: pb.Order): pb.Usage[] | undefined {
-  const strangers = transfers.filter(({ host }) => !books.accounts.has(hex(host)));
-  const size = BigInt(transfers.length + leases.length + freeze.length + LASTING_ROWS * (1 + strangers.length));
+function usageAfter(books: Books, key: Uint8Array, order: pb.Order): pb.Usage[] | undefined {
+  const strangers = order.transfers.filter(({ host }) => !books.accounts.has(hex(host)));
+  const size = BigInt(rowsOf(order) + LASTING_ROWS * (1 + strangers.length));
   const hour = books.now / HOUR_MS;
   const recent = books.usage.filter((item) => item.hour >= hour - LIMIT_HOURS);
   const own = recent.filter((item) => same(item.key, key));

@@ -3,8 +3,10 @@ import { H, hex } from "./frame.js";
 
 const MOST_RESULTS = 4096;
 
-export function remembering<Args extends Uint8Array[]>(check: (...args: Args) => boolean): (...args: Args) => boolean {
-  const results = new Map<string, boolean>();
+export function remembering<Args extends Uint8Array[], Result>(
+  check: (...args: Args) => Result,
+): (...args: Args) => Result {
+  const results = new Map<string, Result>();
   return (...args) => {
     const name = hex(H("remembered", args));
     const result = results.get(name) ?? check(...args);

@@ -38,6 +38,7 @@ import { countsOf } from "./summary.js";
 import { Surprise } from "./surprise.js";
 import { Telling } from "./telling.js";
 import { openAgain, upgradeInPlace } from "./upgrade.js";
+import { headOf, rowsOf } from "./weight-tree.js";
 
 /** The last version that changed what hosts must do. */
 const HOST_RULES = 3;
@@ -413,7 +414,7 @@ export class Replay {
       if (books.params.surprise || (wasOnHold && timetable.dueAt < books.now)) this.forgetDueTime();
       this.beginIfDue();
     }
-    if (order.atOnce) this.applyAtOnce(books.nextParams);
+    if (order.atOnce) this.applyAtOnce(books.inForce(books.nextParams));
     this.noteKeepersSince(generation);
     if (this.stage.phase === "waiting") this.beginIfDue();
   }
@@ -556,7 +557,9 @@ export class Replay {
     };
     if (books.rules < 5) books.forgetCarries();
     if (this.closeOut) books.rules = 5;
-    this.result = { epoch, facts: books.facts, hosts, after: books.close(settlement.origins) };
+    const after = books.close(settlement.origins);
+    if (books.rules >= 7) epoch.weights = headOf(books, rowsOf(hosts, after), after);
+    this.result = { epoch, facts: books.facts, hosts, after };
   }
 
   private demandSigned(first: Uint8Array, hash: Uint8Array, message: Pick<pb.Claim, "signer" | "signature">): void {

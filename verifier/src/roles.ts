@@ -4,8 +4,8 @@ import type { Books } from "./books.js";
 import { EMPTY, H, list, same } from "./frame.js";
 import { orderContent } from "./hashes.js";
 
-const { DEBIT, REWARD, DEPOSIT, LEASE, FREEZE, HOLD, NAME, APPROVE } = pb.Right;
-const RANKED = [DEBIT, REWARD, DEPOSIT, LEASE, FREEZE, HOLD, NAME, APPROVE];
+const { DEBIT, REWARD, DEPOSIT, LEASE, FREEZE, BAN, HOLD, NAME, APPROVE } = pb.Right;
+const RANKED = [DEBIT, REWARD, DEPOSIT, LEASE, FREEZE, BAN, HOLD, NAME, APPROVE];
 
 /** The role of a key that may give an order. Without a grant, it is the operator's key or the payments key. */
 export function roleOf({ rules }: Books, byOperator: boolean, grant?: pb.Grant): string {

@@ -2,6 +2,7 @@
 import { create } from "@bufbuild/protobuf";
 import { ClassEpochSchema, Offence, PayoutSchema, type Account, type Params } from "../gen/assay/v1/record_pb.js";
 import { absenceOf, forgetExcusedWeight, isAbsent, markUnscaled, settleAbsence } from "./absences.js";
+import { endBans, isBanned } from "./bans.js";
 import type { Books } from "./books.js";
 import { bondOf, unopenedFee } from "./claims.js";
 import { MAIN } from "./classes.js";
@@ -14,6 +15,7 @@ import { sweepAll } from "./owners.js";
 import { countDown } from "./payees.js";
 import { ripenOwners } from "./recovery.js";
 import type { Member, Settlement } from "./sealed.js";
+import { goLive } from "./shadow.js";
 import type { Trial } from "./trial.js";
 import { weigh, type Standing, type Weighed } from "./weights.js";
 
@@ -32,6 +34,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
   const { books, deadlines } = sealed;
   const { workMs } = books.params;
   const conduct = conductByRow(court);
+  endBans(books);
   const unusedOvertime = ({ index }: Trial) =>
     books.rules < 4 || wideOpenings ? 0n : workedMs - greatest(at(sealed.selection.loggedAfterMs, index), workMs);
   const paceOfClaim = (trial: Trial) => paceOf(trial.claim.score, workMs, workedMs - unusedOvertime(trial));
@@ -53,6 +56,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
       offence: offenceOf(!!trial?.isFalse && !unbonded && !params.trial, backed),
       offenceClaim: backed,
       left: books.leaving.has(key),
+      banned: isBanned(books, member.account),
       backPay: books.backPay.get(key),
     });
     const innocent = payout.offence === Offence.UNSPECIFIED;
@@ -71,7 +75,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
       payout,
       spoiltPace,
       tableWeight: member.account.weight,
-      stays: innocent && !payout.left,
+      stays: innocent && !payout.left && !payout.banned,
     };
   });
 
@@ -88,6 +92,7 @@ export function settle(court: Court, workedMs: bigint, wideOpenings: boolean): S
   for (const account of books.accounts.values()) carryOver(books, account, tableOf(account), partyOf.get(account));
   countDown(books);
   ripenOwners(books);
+  goLive(books, (account) => partyOf.get(account)?.payout);
   if (books.uncoveredFees.length > 0 && books.rules === 4) cutOff(books, "loss");
   const records = trials.map((trial) => ({
     ...trial.record(trial.params),
@@ -141,7 +146,7 @@ function pay(books: Books, party: Party, table: Weighed): void {
 
 /** Settles an account's absence and class, whether or not it is a party. */
 function carryOver(books: Books, account: Account, table: Weighed, party?: Party): void {
-  const stays = party?.stays ?? !books.leaving.has(hex(account.key));
+  const stays = party?.stays ?? (!books.leaving.has(hex(account.key)) && !isBanned(books, account));
   const idle = {
     excused: stays && isAbsent(account, books.epoch),
     excusedWeight: table.converted(absenceOf(account).excusedWeight),

@@ -1,5 +1,6 @@
 // The subjects whose cutoffs can void an operator's order, and those that it sets.
 import type { Order } from "../gen/assay/v1/record_pb.js";
+import { keysOfBans } from "./bans.js";
 import type { Books } from "./books.js";
 import { KEEPERS, keySubject } from "./cutoffs.js";
 import { EMPTY, hex } from "./frame.js";
@@ -9,7 +10,7 @@ type Row = [subject: string, has: unknown, sets?: unknown];
 
 /** These leave out the subjects of its ID and its signer. */
 export function subjectsOf(books: Books, order: Order): { heeded: string[]; set: string[] } {
-  const { paymentsKey, setsParams, roster, upgrade, recovery } = order;
+  const { paymentsKey, setsParams, roster, upgrade, recovery, goLive } = order;
   const mainParams = order.params && !order.class;
   const rules6 = books.rules >= 6;
   const rows: Row[] = [
@@ -32,12 +33,15 @@ export function subjectsOf(books: Books, order: Order): { heeded: string[]; set:
     ],
     [keySubject(paymentsKey ?? EMPTY), paymentsKey?.length, rules6 && paymentsKey?.length],
     ...[...order.freeze, ...order.thaw].map((key): Row => [`frozen ${hex(key)}`, rules6]),
+    ...keysOfBans(order).map((key): Row => [`ban ${hex(key)}`, true]),
     [`peak ${order.resetPeak || "main"}`, order.resetPeak !== undefined],
+    ["go live", goLive, goLive?.cancel],
     [order.keeps, order.keeps],
     ["rules", false, upgrade?.version === books.rules],
     ["frozen", order.thaw.length, !rules6 && order.freeze.length],
     [keySubject(books.paymentsKey), false, rules6 && paymentsKey && books.paymentsKey.length],
     ["some params", mainParams && (!setsParams || order.atOnce), setsParams],
+    ["import", goLive?.cancel, goLive && !goLive.cancel],
     ["debit", order.recall?.earnings.length, books.rules === 4 && hasPlainDebit(order)],
     ["loss", order.recall?.earnings.length, false],
   ];

@@ -77,7 +77,7 @@ export function weigh(
 
   const needsRows = alone && params.smallBelow === 0 && hasRows;
   const empty = needsRows && all.every(({ payout }) => payout.nextWeight === 0n);
-  if (empty) for (const { payout } of all) payout.nextWeight = payout.weight;
+  if (empty) for (const { payout } of all) payout.nextWeight = payout.banned ? 0n : payout.weight;
   const staying = all.filter(({ stays }) => stays);
   const peakPace = params.rewardPool > 0n && !params.trial ? greatest(inheritedPeak(own), totalPace) : 0n;
   return {

@@ -8,10 +8,11 @@ import { ExportResponseSchema } from "../gen/assay/v1/api_pb.js";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Item } from "../src/export.js";
 import { isKnownField, nameOf, visitFields } from "../src/fields.js";
-import { at } from "../src/frame.js";
+import { at, same } from "../src/frame.js";
 import { isJoint } from "../src/joint.js";
 import { FIRST_ADDITION } from "../src/more.js";
 import { agree } from "./invent/agreement.js";
+import type { Plan } from "./invent/invention.js";
 import { PHASES } from "./invent/reach.js";
 import { scratch } from "./project.js";
 
@@ -49,6 +50,12 @@ const SITUATIONS: Record<string, (item: Item) => unknown> = {
   "two orders under one ID": (i) =>
     i.case === "after" && new Set(i.value.orders.map(({ id }) => id)).size < i.value.orders.length,
   "a refusal in a role": (i) => i.case === "after" && i.value.cutoffs.some((c) => c.subject.startsWith("role ")),
+  "a banned key that is paid": (i) => i.case === "host" && i.value.payout?.banned && i.value.payout.reward,
+  "a banned owner's machine": (i) =>
+    i.case === "after" && i.value.accounts.some((a) => a.ban && i.value.accounts.some((m) => same(m.owner, a.key))),
+  "an offence in shadow": (i) => i.case === "host" && i.value.claim?.bond === 0n && i.value.payout?.offence,
+  "an awaited host that is paid": (i) =>
+    i.case === "after" && i.value.shadow && i.value.accounts.some((a) => a.absence?.excusedWeight && a.earnings),
   "rules 6 activated": activates(6),
   "rules 7 activated": activates(7),
 };
@@ -69,14 +76,14 @@ test("the audit agrees on invented markets, which set every addition", () => {
     for (const [name, isShownBy] of Object.entries(SITUATIONS)) if (isShownBy(item)) missed.delete(name);
   };
   for (let seed = 1; seed <= NETWORKS || (seed <= MOST_NETWORKS && missed.size > 0); seed++) {
-    const starts =
+    const starts: Omit<Plan, "seed">[] =
       seed % 4 === 0
         ? [{ version: 4, upgrade: { to: 5, in: at(PHASES, (seed / 4 + 1) % PHASES.length) } }]
-        : [{ version: 5 + (seed % 2) }, { version: 7 }];
+        : [{ version: 5 + (seed % 2) }, { version: 7 }, { version: 7, shadow: true }];
     for (const start of starts) {
       agree(
         { seed, ...start, pruned: false, keys: true, market: true },
-        join(folder, `${seed}-${start.version}`),
+        join(folder, `${seed}-${starts.indexOf(start)}`),
         note,
       );
     }

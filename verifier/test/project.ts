@@ -10,7 +10,7 @@ import { unzipSync } from "fflate";
 import { ExportResponseSchema } from "../gen/assay/v1/api_pb.js";
 import type { Item } from "../src/export.js";
 
-const ROOT = join(import.meta.dirname, "../../..");
+export const ROOT = join(import.meta.dirname, "../../..");
 
 export function vectors<T>(name: string): T {
   return JSON.parse(readFileSync(join(ROOT, "vectors", `${name}.json`), "utf8")) as T;

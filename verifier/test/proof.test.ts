@@ -8,7 +8,8 @@ import { ForkSchema, ProofSchema, type Fork } from "../gen/assay/v1/proof_pb.js"
 import { NetworkSchema } from "../gen/assay/v1/record_pb.js";
 import { Discrepancy } from "../src/errors.js";
 import { same } from "../src/frame.js";
-import { checkProof, node, readHead, split } from "../src/proof.js";
+import { checkProof, readHead } from "../src/proof.js";
+import { node, split } from "../src/tree.js";
 import { scratch, vectors, verifier } from "./project.js";
 
 type Case = { name: string; valid: boolean; message: JsonValue };

@@ -5,7 +5,7 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { RosterSchema, type Roster } from "../../gen/assay/v1/record_pb.js";
 import { H, at, hex } from "../../src/frame.js";
-import { SUITE, threshold } from "../../src/bls.js";
+import { SUITE, combine, threshold } from "../../src/bls.js";
 import { jointKey, memberHash } from "../../src/joint.js";
 
 const bls = bls12_381.shortSignatures;
@@ -103,6 +103,11 @@ export class Group {
     const signer = newSigner(dice);
     this.signers.push(signer);
     return signer;
+  }
+
+  signAsMajority(message: Uint8Array): Uint8Array {
+    const signers = this.roster.keepers.slice(0, this.coefficients.length);
+    return combine(new Map(signers.map(({ id }) => [id, this.partial(id, message)])));
   }
 
   /** Partials with one skew are on another polynomial with the same secret: none verifies, but they combine. */

@@ -2,6 +2,7 @@
 import { create } from "@bufbuild/protobuf";
 import * as pb from "../../gen/assay/v1/record_pb.js";
 import { EMPTY, hex } from "../../src/frame.js";
+import { isRight } from "../../src/grants.js";
 import * as hashes from "../../src/hashes.js";
 import { operatorKey } from "../../src/keys.js";
 import { nextGeneration } from "../../src/rosters.js";
@@ -48,7 +49,7 @@ export class Custody {
     const keys = this.keyring.payers.map(({ key }) => key).filter(() => !dice.oneIn(3));
     const grants = keys.sort(Buffer.compare).map((key) => ({
       key,
-      rights: dice.oneIn(8) ? [] : RIGHTS.filter(() => !dice.oneIn(4)),
+      rights: dice.oneIn(8) ? [] : RIGHTS.filter((right) => isRight(this.scene.version, right) && !dice.oneIn(4)),
       limit: dice.pick([0n, 100n, 300n, 300n, 2n ** 64n - 1n]),
       until: dice.oneIn(4) ? books.now + 500n : 0n,
       quota: this.scene.version >= 6 ? dice.pick([0n, 0n, 200n, 2000n]) : 0n,

@@ -52,6 +52,8 @@ export interface Plan {
   module?: string;
   /** With `keys`. From version 5 on, it uses all that those added for markets. */
   market?: boolean;
+  /** With `market`, under rules 7. It begins in shadow. */
+  shadow?: boolean;
 }
 
 /**
@@ -86,6 +88,7 @@ export class Invention {
       !!plan.pruned && lastRules < 3,
       plan.module ? readModule(plan.module) : undefined,
       plan.market,
+      plan.shadow,
     );
     this.reach = new Reach(Math.max(lastRules, 2));
     this.notes = new Notes(this.scene);

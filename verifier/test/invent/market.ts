@@ -15,6 +15,7 @@ import type { Keyring } from "./keyring.js";
 import { seenIndex } from "./operator.js";
 import type { Kind, Scene } from "./scene.js";
 import { FIRST_STAMP, inventParams, readModule } from "./start.js";
+import { Switching } from "./switching.js";
 
 type OrderFields = MessageInitShape<typeof pb.OrderSchema>;
 
@@ -64,6 +65,7 @@ export function nearlyUsed({ key }: Signer): pb.Usage[] {
 export class Market {
   private readonly tokens: Signer[];
   private readonly custody: Custody;
+  private readonly switching: Switching;
   /** The class that each host would like to be in, by key in hex. */
   private readonly wishes = new Map<string, string>();
 
@@ -72,6 +74,7 @@ export class Market {
     private readonly keyring: Keyring,
   ) {
     this.custody = new Custody(scene, keyring);
+    this.switching = new Switching(scene, keyring);
     this.tokens = Array.from({ length: 18 }, () => keyring.newKey());
   }
 
@@ -113,7 +116,7 @@ export class Market {
     if (dice.oneIn(8)) made.push(this.ownerOrder());
     if (dice.oneIn(10)) made.push(this.enrolment());
     if (dice.oneIn(8)) made.push(this.readiness());
-    return [...made, ...this.custody.commands()];
+    return [...made, ...this.custody.commands(), ...this.switching.commands()];
   }
 
   private someKey(): Uint8Array {

@@ -25,7 +25,7 @@ export function order(scene: Scene): Kind {
     transfers,
   });
   if (dice.oneIn(3)) value.params = scene.withPuzzle(inventParams(dice, version));
-  if (version >= 3 && dice.oneIn(8)) value.params = books.params;
+  if (version >= 3 && dice.oneIn(8)) value.params = books.inShadow ? books.start.params : books.params;
   if (dice.oneIn(2)) value.holdEpoch = dice.pick([0n, 0n, books.epoch, books.epoch + 1n]);
   if (version > 1 && value.params) {
     value.atOnce = dice.oneIn(2);

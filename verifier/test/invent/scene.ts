@@ -10,6 +10,7 @@ import { Replay } from "../../src/replay.js";
 import { Dice, Group, newSigner, type Signer } from "./cast.js";
 import { addClassInOtherUnits, addLeasedClass, nearlyUsed, withMarketSettings } from "./market.js";
 import { aboutToCarry, inventStart } from "./start.js";
+import { putInShadow } from "./switching.js";
 import type { Work } from "./work.js";
 
 export type Kind = pb.Command["kind"];
@@ -94,6 +95,7 @@ export class Scene {
     private readonly module?: Uint8Array,
     /** It uses all that version 5 added for markets. */
     private readonly hasMarket = false,
+    inShadow = false,
   ) {
     const dice = (this.dice = new Dice(seed));
     this.operator = newSigner(dice);
@@ -113,6 +115,7 @@ export class Scene {
     this.payers = this.isMarket ? [newSigner(dice), newSigner(dice)] : [];
     start.usage = this.payers.slice(1).flatMap(nearlyUsed);
     if (this.isMarket) addLeasedClass(start);
+    if (inShadow) putInShadow(start);
     this.lastEpoch = start.epoch + BigInt(EPOCHS - 1);
     const keys = {
       groupKey: at(roster.commits, 0),
