@@ -61,8 +61,20 @@ func answersOnEpoch1(ctx context.Context, c *keepertest.Cluster, id uint64) []pr
 	}
 	for item, err := range k.ExportWithoutOpenings(ctx, 1) {
 		answers = append(answers, get(item, err))
+		if item.GetEpoch().GetWeights() != nil {
+			answers = append(answers, weightOnEpoch1(ctx, c, k, host))
+		}
 	}
 	return answers
+}
+
+func weightOnEpoch1(ctx context.Context, c *keepertest.Cluster, k *client.Client, host string) (p *pb.Proof) {
+	c.Until("it proves a weight", func() bool {
+		var err error
+		p, _, err = k.ProveWeight(ctx, 1, host)
+		return err == nil
+	})
+	return p
 }
 
 // inBuckets is a network whose keepers have a bucket, and feed a backup in one.
