@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/checkers"
 	"kestrelgrid.example/assay/internal/lab/testnet/meddle"
 	"kestrelgrid.example/assay/internal/lab/testnet/skew"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
@@ -40,3 +41,13 @@ func (f *relayFaults) addFlags(cmd *cobra.Command) {
 func (f *relayFaults) apply(ctx context.Context, folder keys.Folder, listener net.Listener) (net.Listener, error) {
 	return meddle.Listener(ctx, f.stallDir, folder, listener)
 }
+
+// checkerFaults is the hidden flag by which a test network makes a checker hang or give wrong outputs.
+type checkerFaults struct{ stallDir string }
+
+func (f *checkerFaults) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.stallDir, "stall-dir", "", "hang, or give wrong outputs, as a `folder` says, for tests")
+	cobra.CheckErr(cmd.Flags().MarkHidden("stall-dir"))
+}
+
+func (f *checkerFaults) compute() checkers.Compute { return stall.Checker(f.stallDir) }

@@ -160,7 +160,7 @@ func printStatus(w io.Writer, status *pb.NetworkStatus, sites *pb.Sites) error {
 	if bearing, known := operator.BearingOf(status, sites); known {
 		fmt.Fprintf(table, "\n%v\n", bearing)
 	}
-	notes = slices.Concat(notes, faultNotes(status), diskNotes(status), debitNotes(status), backupNotes(status))
+	notes = slices.Concat(notes, faultNotes(status), diskNotes(status), debitNotes(status), backupNotes(status), checkerNotes(status))
 	if len(notes) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(notes, "\n"))
 	}

@@ -3,6 +3,8 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
 	"runtime"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/checks"
 	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // jobRecheck is how often a job that is under way is checked for being needed.
@@ -27,7 +30,7 @@ func (k *Keeper) runChecks(ctx context.Context) error {
 	freed := make(wake.Nudge, 1)
 	for ctx.Err() == nil {
 		applied := k.latest.OnEntry.Wait()
-		job, wait := k.core.NextJob(k.health.Moment(), &crew)
+		job, wait := k.core.NextJob(k.health.Moment(), &crew, k.checkers.Crews()...)
 		if job != nil {
 			workers.Go(func() error {
 				k.runJob(ctx, job)
@@ -42,12 +45,21 @@ func (k *Keeper) runChecks(ctx context.Context) error {
 		}
 		select {
 		case <-freed:
+		case <-k.checkers.OnJoin:
 		case <-applied:
 		case <-time.After(cmp.Or(wait, time.Second)):
 		case <-ctx.Done():
 		}
 	}
 	return workers.Wait()
+}
+
+// checking reports the cores that this keeper has for samples, and those that it needs.
+func (k *Keeper) checking() *pb.CheckingStatus {
+	status := k.checkers.Status()
+	status.Cores += uint32(k.workersUnder(k.latest.State().Epoch.GetParams()))
+	status.CoresNeeded = uint32(math.Ceil(k.core.CoresNeeded()))
+	return status
 }
 
 // runJob runs a job until it is done or no longer needed. At a high cost, one can outlast its epoch.
@@ -63,7 +75,7 @@ func (k *Keeper) runJob(ctx context.Context, job *checks.Job) {
 	defer watch.Stop()
 	start := time.Now()
 	rulings, err := job.Run(ctx, func() time.Duration { return time.Since(start) })
-	if err != nil && ctx.Err() == nil {
+	if err != nil && !errors.Is(err, context.Canceled) {
 		k.log.Error("a sample cannot be computed here; if that lasts and no other keeper decides its claim, that is given up", "reason", err)
 	}
 	k.metrics.Reruns.Add(float64(rulings))

@@ -20,6 +20,7 @@ func (k *Keeper) tryEngines(ctx context.Context) error {
 		Runner: &k.runner, RunnerConfig: k.config.Runner, RunnerClass: k.config.RunnerClass, Missed: &k.missed, InTurn: k.trials.inTurn, Logger: k.log,
 	}
 	k.inEachEpoch(ctx, func(view *ledger.View) {
+		k.checkers.Announce(view)
 		k.inEachClass(ctx, view.Summary(), func(ctx context.Context, class string) {
 			params := protocol.ClassParams(view.Summary(), class)
 			compiled, _ := k.compile(ctx, view, params.GetPuzzle()) // watchModule reports a failure

@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/keeper/backups"
+	"kestrelgrid.example/assay/internal/keeper/checkers"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/engines"
 	"kestrelgrid.example/assay/internal/keeper/evidence"
@@ -131,6 +132,7 @@ type Keeper struct {
 	runner   trust.Runner
 	trials   trials
 	missed   engines.Missed
+	checkers *checkers.Pool
 
 	wal     *wal.Log
 	archive *archive.Archive
@@ -192,6 +194,7 @@ func Open(config Config) (*Keeper, error) {
 	}
 	k.trials = newTrials(k.checkWorkers(), k.memory())
 	k.missed.Store = &misses.File{Dir: config.Data}
+	k.checkers = checkers.NewPool(k.signer, config.Keys, &k.missed, k.log)
 	if err := identity.NameNetwork(k.signer.Network); err != nil {
 		return nil, err
 	}

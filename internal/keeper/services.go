@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"net/http"
 	"runtime"
 
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/keeper/admin"
+	"kestrelgrid.example/assay/internal/keeper/checkers"
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/keeper/mend"
@@ -89,7 +91,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 
 	k.metrics.Observe(&metrics.Sources{
 		Core: k.core, Latest: k.latest, Health: k.health, Posts: k.intake, Members: k.members, Proofs: k.proofs, Identity: k.identity, Logger: k.log,
-		Clock: k.config.Clock, Mover: k.mover, BackupTrouble: k.feeder.Trouble,
+		Clock: k.config.Clock, Mover: k.mover, BackupTrouble: k.feeder.Trouble, Checking: k.checking, CheckerSamples: k.checkers.Samples,
 	})
 	k.server = serve.New(serve.Config{
 		Network: k.networkID(), TLS: k.identity.APIConfig(), Memory: k.config.Memory,
@@ -118,6 +120,7 @@ func (k *Keeper) openPeers(reader *reads.Service, mux *http.ServeMux) error {
 		DeliverProofs: k.proofs.Deliver, ProofsArriving: k.proofs.Arriving, Handler: mux, Dial: k.config.Connect, Logger: k.log,
 		MaxReceived: int(k.memory() / messageMemoryParts),
 		KeyOf:       func(id uint64) ed25519.PublicKey { return k.members.KeyOf(id) },
+		Guests:      map[string]func(context.Context, *tls.Conn){checkers.Protocol: k.checkers.Serve},
 		Introduced:  func(i peer.Introduction) { k.members.Introduced(i) },
 	})
 	k.members = members.New(members.Config{
@@ -166,6 +169,6 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
 		Backups: view.Backups(), BookedIndex: view.BookedIndex(), BackupTrouble: k.feeder.Trouble(), FedBackup: k.feeder.Fed(),
 		SignedTwoHistories: moment.Faulty, SignedUnsoundBatch: k.forgers(moment.Members), Deposed: moment.Deposed,
-		StartId: k.startID, NetworkId: k.networkID(), Version: version.String(), NewestRules: protocol.Version,
+		Checking: k.checking(), StartId: k.startID, NetworkId: k.networkID(), Version: version.String(), NewestRules: protocol.Version,
 	}, nil
 }

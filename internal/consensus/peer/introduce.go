@@ -6,8 +6,6 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
-	"net/http"
-	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
@@ -53,24 +51,13 @@ func (t *Transport) Introduce(ctx context.Context, to uint64, message []byte) er
 	return awaitPulse(conn)
 }
 
-// takeIntroductions lets strangers finish a handshake that asks for that protocol alone.
-func (t *Transport) takeIntroductions(server *http.Server) {
-	forMembers := server.TLSConfig.GetConfigForClient
-	server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		config, err := forMembers(hello)
-		if only := []string{introductionProtocol}; err == nil && slices.Equal(hello.SupportedProtos, only) {
-			config.NextProtos, config.VerifyConnection, config.SessionTicketsDisabled = only, nil, true
-		}
-		return config, err
+func (t *Transport) takeIntroduction(conn *tls.Conn) {
+	if conn.SetDeadline(time.Now().Add(dialTimeout)) != nil {
+		return
 	}
-	server.TLSNextProto[introductionProtocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-		if conn.SetDeadline(time.Now().Add(dialTimeout)) != nil {
-			return
-		}
-		if message, err := readFrame(conn, maxIntroductionBytes); err == nil {
-			t.introduced(Introduction{message, conn.ConnectionState()})
-			_, _ = conn.Write([]byte{0}) // without it the sender tries again
-		}
+	if message, err := readFrame(conn, maxIntroductionBytes); err == nil {
+		t.introduced(Introduction{message, conn.ConnectionState()})
+		_, _ = conn.Write([]byte{0}) // without it the sender tries again
 	}
 }
 

@@ -82,6 +82,8 @@ type Config struct {
 	ProofsArriving func(from uint64)
 	// Introduced, if set, receives what Introduce sends, from members and strangers alike.
 	Introduced func(Introduction)
+	// Guests has, by protocol, what serves connections from those who are no keepers. Each must check the caller's key, and return once ctx ends.
+	Guests map[string]func(ctx context.Context, conn *tls.Conn)
 	// Handler serves the requests of members' Clients. It may be nil.
 	Handler http.Handler
 	// Dial opens TCP connections; a net.Dialer does if it is nil.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
@@ -38,10 +39,26 @@ func (t *Transport) Serve(ctx context.Context, listener net.Listener) error {
 		server.TLSNextProto[kind.protocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) { t.receive(conn, kind) }
 	}
 	if t.config.Introduced != nil {
-		t.takeIntroductions(server)
+		openToStrangers(server, introductionProtocol, t.takeIntroduction)
+	}
+	for protocol, serve := range t.config.Guests {
+		openToStrangers(server, protocol, func(conn *tls.Conn) { serve(ctx, conn) })
 	}
 	// Only strangers count against the limit: a member is exempt once its handshake is done.
 	return listen.Serve(ctx, server, socket.Listener(listener), listen.Limit(listen.Few))
+}
+
+// openToStrangers lets anybody finish a handshake that asks for one protocol alone.
+func openToStrangers(server *http.Server, protocol string, serve func(*tls.Conn)) {
+	forOthers := server.TLSConfig.GetConfigForClient
+	server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config, err := forOthers(hello)
+		if only := []string{protocol}; err == nil && slices.Equal(hello.SupportedProtos, only) {
+			config.NextProtos, config.VerifyConnection, config.SessionTicketsDisabled = only, nil, true
+		}
+		return config, err
+	}
+	server.TLSNextProto[protocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) { serve(conn) }
 }
 
 func (t *Transport) keyOfMember(id uint64) ed25519.PublicKey {

@@ -39,6 +39,9 @@ type Metrics struct {
 type Sources struct {
 	// BackupTrouble is backups.Feeder.Trouble.
 	BackupTrouble func() string
+	// Checking reports the cores for samples, and CheckerSamples is checkers.Pool.Samples.
+	Checking       func() *pb.CheckingStatus
+	CheckerSamples func() uint64
 
 	Core     *core.Core
 	Latest   *latest.Record
@@ -77,11 +80,11 @@ func New() *Metrics {
 
 // Observe registers the gauges. Call it once, before Run.
 func (m *Metrics) Observe(s *Sources) {
-	for _, g := range slices.Concat(replicaGauges(s), rosterGauges(s), epochGauges(s), backupGauges(s), bucketGauges(s), keyGauges(s), rulesGauges(s)) {
+	for _, g := range slices.Concat(replicaGauges(s), rosterGauges(s), epochGauges(s), backupGauges(s), bucketGauges(s), keyGauges(s), rulesGauges(s), checkingGauges(s)) {
 		promauto.With(m.Prefixed).NewGaugeFunc(prometheus.GaugeOpts{Name: g.name, Help: g.help}, g.read)
 	}
 	m.Sources = s
-	m.Prefixed.MustRegister(badCopiesCounter(s), &m.epochCollector)
+	m.Prefixed.MustRegister(badCopiesCounter(s), checkedSamplesCounter(s), &m.epochCollector)
 }
 
 func counter(name, help string) prometheus.CounterOpts {

@@ -105,16 +105,19 @@ func LoadPrivate(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	return key, checkPrivate(path)
+}
+
+func checkPrivate(path string) error {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// Windows has no such modes.
 	if info.Mode().Perm()&otherUsers != 0 && runtime.GOOS != "windows" {
-		return nil, fmt.Errorf(
-			"other users have access to %[1]s, and whoever reads it can sign with it: run `chmod 600 %[1]s`", path)
+		return fmt.Errorf("other users have access to %[1]s, and whoever reads it can sign with it: run `chmod 600 %[1]s`", path)
 	}
-	return key, nil
+	return nil
 }
 
 // Public returns the public half of a key.
