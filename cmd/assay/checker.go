@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +39,7 @@ func checkerCommand() *cobra.Command {
 		Long: `Run a checker until it is stopped. "assay checkers add" makes its key.
 
 A checker stores nothing and listens on no port, so it may be started or stopped at
-any time. It prints one line whenever its keeper admits it. That keeper trusts it as
+any time. It prints one line once its keeper has admitted it. That keeper trusts it as
 it does its own cores, so never let one machine serve two keepers.`,
 		Example: "  assay checker --key rack-1.checker",
 		Args:    cobra.NoArgs,
@@ -64,9 +65,9 @@ func (f *checkerFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	config.Cores = addSpareThread()
-	config.OnServing = func() {
+	config.OnServing = sync.OnceFunc(func() {
 		fmt.Fprintf(cmd.OutOrStdout(), "Checker %s serves keeper %d with %d cores.\n", config.Key.GetName(), config.Key.GetKeeper().GetId(), config.Cores)
-	}
+	})
 	if err := serveProfiler(cmd.Context(), f.pprof); err != nil {
 		return err
 	}

@@ -21,12 +21,13 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// Member is a keeper, a relay or a host process, as faults see it.
+// Member is a keeper, a relay, a checker or a host process, as faults see it.
 type Member struct {
 	*process.Node
-	Keeper uint64     // 0 for a relay or a host process
-	Data   string     // a keeper's data folder
-	Clock  *skew.File // a keeper's, if the scenario moves it
+	Keeper   uint64     // 0 for any but a keeper
+	Data     string     // a keeper's data folder
+	Clock    *skew.File // a keeper's, if the scenario moves it
+	Checkers []*Member  // a keeper's
 
 	// The rest exist if the scenario needs them. Links are the paths on which it dials each keeper, by ID.
 	Links      map[uint64]*proxy.Link
@@ -57,6 +58,11 @@ func (p *Player) Record(ctx context.Context, dir string, network *pb.Network) er
 	})
 	if err != nil {
 		return err
+	}
+	if faulty := p.Scenario.FaultyKeeper(); faulty != 0 {
+		event := history.NewFault(record.Now(), "a keeper's checkers will pass all claims")
+		event.GetFault().FaultyKeeper = faulty
+		record.Write(event)
 	}
 	recording := *p
 	recording.Say = func(format string, args ...any) {
@@ -106,6 +112,14 @@ func (p *Player) play(ctx, run context.Context, index int, f scenario.Fault) err
 	}
 	p.Say("fault %d: undone", index+1)
 	return undo()
+}
+
+// CheckersOf returns the checkers of some keepers.
+func CheckersOf(keepers []*Member) (checkers []*Member) {
+	for _, k := range keepers {
+		checkers = append(checkers, k.Checkers...)
+	}
+	return checkers
 }
 
 func names(members []*Member) string {

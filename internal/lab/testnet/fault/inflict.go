@@ -50,6 +50,10 @@ func effect(index int, f scenario.Fault) (begin, end func(*Member) error) {
 		return stalling(stall.Disk)
 	case scenario.HangLoop:
 		return stalling(stall.Loop)
+	case scenario.Miscompute:
+		return stalling(stall.Wrong)
+	case scenario.PassAll:
+		return stalling(stall.Lenient)
 	case scenario.DropPosts:
 		return stalling(meddle.DropPosts)
 	case scenario.HoldNews:

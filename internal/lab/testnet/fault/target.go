@@ -24,6 +24,14 @@ func (p *Player) choose(ctx context.Context, index int) ([]*Member, error) {
 			victims = append(victims, p.Hosts[process])
 		}
 		return victims, nil
+	case scenario.CheckersOf:
+		return p.Keepers[t.Keeper-1].Checkers, nil
+	case scenario.CheckerShare:
+		var victims []*Member
+		for _, k := range p.Keepers {
+			victims = append(victims, shuffled(k.Checkers, rng)[:t.Share(len(k.Checkers))]...)
+		}
+		return victims, nil
 	case scenario.Relay:
 		return shuffled(p.Relays, rng)[:1], nil
 	}

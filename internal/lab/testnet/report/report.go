@@ -26,6 +26,7 @@ type Report struct {
 	KeeperPeakRSSMB float64 `json:"keeper_peak_rss_mb"`
 	KeeperCPUS      float64 `json:"keeper_cpu_s"`
 	RelayPeakRSSMB  float64 `json:"relay_peak_rss_mb,omitempty"`
+	CheckerCPUS     float64 `json:"checker_cpu_s,omitempty"`
 	RelayCPUS       float64 `json:"relay_cpu_s,omitempty"`
 	// These two leave out processes that were killed or are still running.
 	HostPeakRSSMB float64 `json:"host_peak_rss_mb"`

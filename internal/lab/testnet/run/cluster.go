@@ -82,6 +82,27 @@ func (c *cluster) startRelay(ctx context.Context, id uint64, args []string) erro
 	return node.Ready(ctx)
 }
 
+// startCheckers starts a keeper's checkers, and waits until they serve.
+func (c *cluster) startCheckers(ctx context.Context, keeper *fault.Member) error {
+	for i := range c.Scenario.Checkers {
+		name := stage.CheckerName(keeper.Keeper, i+1)
+		spec, parts := c.spec(name, c.CheckerArgs(keeper.Keeper), hostNice), &stall.Switch{Dir: c.Folder.Join("stalls", name)}
+		if c.Scenario.CheckersMisbehave() {
+			spec.Args = append(spec.Args, "--stall-dir", parts.Dir)
+		}
+		spec.Env = shareOfCores(1 / float64(c.Scenario.Keepers*c.Scenario.Checkers))
+		node, err := c.startNode(name, spec)
+		if err != nil {
+			return err
+		}
+		keeper.Checkers = append(keeper.Checkers, &fault.Member{Node: node, Parts: parts})
+		if err := node.Ready(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // startHosts starts n host processes, a few at a time, and waits until all are ready.
 func (c *cluster) startHosts(ctx context.Context, n, nice int, argsOf func(swarm int) ([]string, error)) error {
 	var group errgroup.Group

@@ -129,6 +129,7 @@ func (r *runner) playAndStop(parent context.Context) (*report.Report, error) {
 	// Whatever ended the run first is the reason; later errors only follow from it.
 	err = cmp.Or(context.Cause(ctx), err)
 	r.silence()
+	checkers := stop(parent, fault.CheckersOf(r.keepers))
 	hosts, relays, keepers := stop(parent, r.hosts), stop(parent, r.relays), stop(parent, r.keepers)
 	if parent.Err() != nil {
 		return nil, context.Cause(parent)
@@ -146,6 +147,7 @@ func (r *runner) playAndStop(parent context.Context) (*report.Report, error) {
 	result.KeeperPeakRSSMB = float64(keepers.PeakRSSBytes / megabyte)
 	result.RelayPeakRSSMB = float64(relays.PeakRSSBytes / megabyte)
 	result.RelayCPUS = relays.CPU.Round(10 * time.Millisecond).Seconds()
+	result.CheckerCPUS = checkers.CPU.Round(10 * time.Millisecond).Seconds()
 	result.KeeperCPUS = keepers.CPU.Round(10 * time.Millisecond).Seconds()
 	result.KeeperCPUWaitS = keepers.CPUWait.Round(10 * time.Millisecond).Seconds()
 	result.HostCPUWaitS = hosts.CPUWait.Round(10 * time.Millisecond).Seconds()
@@ -239,6 +241,11 @@ func (r *runner) startNetwork(ctx context.Context, population *scenario.Populati
 	}
 	if err := r.awaitKeepers(ctx); err != nil {
 		return err
+	}
+	for _, keeper := range r.keepers {
+		if err := r.startCheckers(ctx, keeper); err != nil {
+			return err
+		}
 	}
 	for _, relay := range r.Network.GetRelays().GetRelays() {
 		args, err := r.profiled(fmt.Sprint("relay ", relay.GetId()), r.RelayArgs(relay.GetId()))

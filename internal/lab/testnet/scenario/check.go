@@ -39,6 +39,7 @@ func (s *Scenario) check(dir string) error {
 		within("network.keeper_delay", s.Network.KeeperDelay.Duration, 0, maxDelay),
 		within("network.host_delay", s.Network.HostDelay.Duration, 0, maxDelay),
 		s.checkNearestHost(),
+		s.checkCheckers(),
 		within("network.loss", s.Network.Loss, 0, maxLoss),
 		protocol.CheckParams(s.Params()),
 	)

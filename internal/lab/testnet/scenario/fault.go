@@ -47,7 +47,7 @@ const (
 
 var actions = []Action{
 	Kill, Pause, Partition, Wipe, Rollback, Skew, Delay, Loss, Mute, MissRemoval, BlockLog, CloseLog, HangLoop, HangDisk, Starve, Isolate,
-	DropPosts, HoldNews, ForgeNews,
+	DropPosts, HoldNews, ForgeNews, Miscompute, PassAll,
 }
 
 // Meddles reports whether the action makes a relay faulty.
@@ -92,7 +92,7 @@ func (f Fault) OnHosts() bool { return f.Target.Kind == HostShare }
 
 // Strikes reports whether some fault of a kind has hosts as its victims, or else keepers.
 func (s *Scenario) Strikes(hosts bool, kind func(Action) bool) bool {
-	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return kind(f.Action) && hosts == f.OnHosts() })
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return kind(f.Action) && hosts == f.OnHosts() && !f.OnCheckers() })
 }
 
 func (s *Scenario) removals() int {
@@ -118,6 +118,7 @@ func (f Fault) check(s *Scenario) error {
 		oneOf("action", a, actions...),
 		onlyIf(a == Skew || a == Delay, "by", f.By.Duration != 0, a),
 		onlyIf(a == Loss || a == Starve, "rate", f.Rate != 0, a),
+		f.checkOnCheckers(s),
 	)
 	switch {
 	case err != nil:
@@ -221,13 +222,16 @@ const (
 	HostShare TargetKind = "hosts"
 	Relay     TargetKind = "relay"
 	Bucket    TargetKind = "bucket"
+	// CheckerShare is a share of each keeper's checkers, and CheckersOf all of one keeper's.
+	CheckerShare TargetKind = "checkers"
+	CheckersOf   TargetKind = "checkers-of"
 )
 
 // Target names a fault's victims.
 type Target struct {
 	Kind    TargetKind
-	Keeper  int     // OneKeeper; from 1
-	Percent float64 // HostShare
+	Keeper  int     // OneKeeper and CheckersOf; from 1
+	Percent float64 // HostShare and CheckerShare
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
@@ -238,16 +242,16 @@ func (t *Target) UnmarshalText(text []byte) error {
 	switch t.Kind {
 	case Leader, Follower, Majority, All, Relay, Bucket:
 		valid = !hasDetail
-	case OneKeeper:
+	case OneKeeper, CheckersOf:
 		t.Keeper, _ = strconv.Atoi(detail)
 		valid = t.Keeper > 0
-	case HostShare:
+	case HostShare, CheckerShare:
 		number, isPercent := strings.CutSuffix(detail, "%")
 		t.Percent, _ = strconv.ParseFloat(number, 64)
 		valid = isPercent && t.Percent > 0 && t.Percent <= 100
 	}
 	if !valid {
-		return fmt.Errorf(`target must be "leader", "follower", "majority", "all", "relay", "bucket", "keeper:N" or "hosts:N%%", not %q`, text)
+		return fmt.Errorf(`target must be "leader", "follower", "majority", "all", "relay", "bucket", "keeper:N", "hosts:N%%", "checkers:N%%" or "checkers-of:N", not %q`, text)
 	}
 	return nil
 }
@@ -257,15 +261,15 @@ func (t Target) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
 func (t Target) String() string {
 	switch t.Kind {
-	case OneKeeper:
-		return fmt.Sprintf("keeper:%d", t.Keeper)
-	case HostShare:
-		return fmt.Sprintf("hosts:%g%%", t.Percent)
+	case OneKeeper, CheckersOf:
+		return fmt.Sprintf("%s:%d", t.Kind, t.Keeper)
+	case HostShare, CheckerShare:
+		return fmt.Sprintf("%s:%g%%", t.Kind, t.Percent)
 	}
 	return string(t.Kind)
 }
 
-// Share returns how many of n host processes a HostShare target takes.
+// Share returns how many of n host processes or checkers a share takes.
 func (t Target) Share(n int) int { return max(1, int(math.Round(t.Percent*float64(n)/100))) }
 
 func (t Target) oneKeeper() bool {

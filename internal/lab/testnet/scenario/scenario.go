@@ -60,6 +60,8 @@ type Scenario struct {
 	KeeperRunner []string `toml:"keeper_runner,omitempty"`
 	// Relays is the number of relay processes. If there are any, hosts reach the keepers only through them.
 	Relays int `toml:"relays,omitempty"`
+	// Checkers is the number of checker processes that each keeper has.
+	Checkers int `toml:"checkers,omitempty"`
 	// Sites is the number of stated sites. Keepers are dealt to them in turn, and so are relays.
 	Sites int `toml:"sites,omitempty"`
 	// Bucket puts the keepers' old epochs and their backup in an object store, which faults can strike.

@@ -33,6 +33,7 @@ func ParseAddresses(text string) (setup.Addresses, error) {
 type Script struct {
 	Keepers  []string `json:"keepers"`
 	Relays   []string `json:"relays"`
+	Checkers []string `json:"checkers,omitempty"`
 	Swarms   []string `json:"swarms"`
 	Observer string   `json:"observer"`
 	Release  string   `json:"release"`
@@ -50,6 +51,7 @@ func (st *Stage) Script(program string) Script {
 	}
 	for _, k := range st.Network.GetKeepers() {
 		script.Keepers = append(script.Keepers, line(st.KeeperArgs(k.GetId())...))
+		script.Checkers = append(script.Checkers, slices.Repeat([]string{line(st.CheckerArgs(k.GetId())...)}, st.Scenario.Checkers)...)
 	}
 	for _, relay := range st.Network.GetRelays().GetRelays() {
 		script.Relays = append(script.Relays, line(st.RelayArgs(relay.GetId())...))
@@ -61,7 +63,7 @@ func (st *Stage) Script(program string) Script {
 }
 
 func (s Script) String() string {
-	return fmt.Sprintf(`# 1. Start each keeper on its own machine, and any relays. The same line restarts it.
+	return fmt.Sprintf(`# 1. Start each keeper on its own machine, and any relays and checkers. The same line restarts it.
 %s
 
 # 2. Start the hosts, on any machines. Each line prints "ready".
@@ -76,5 +78,5 @@ func (s Script) String() string {
 # 5. When the observer has exited, stop the hosts with SIGTERM, copy every machine's
 #    history files into one folder, and check the promises.
 %s
-`, strings.Join(slices.Concat(s.Keepers, s.Relays), "\n"), strings.Join(s.Swarms, "\n"), s.Observer, s.Release, s.Check)
+`, strings.Join(slices.Concat(s.Keepers, s.Relays, s.Checkers), "\n"), strings.Join(s.Swarms, "\n"), s.Observer, s.Release, s.Check)
 }

@@ -70,7 +70,7 @@ func Prepare(dir string, s *scenario.Scenario, keepers []setup.Addresses, relays
 	}
 	folder := scenario.Folder(dir)
 	st := &Stage{folder, dealt.Layout, s, dealt.Network}
-	return st, errors.Join(st.handOutFiles(), folder.Save(s.ForHosts()))
+	return st, errors.Join(st.handOutFiles(), st.addCheckers(), folder.Save(s.ForHosts()))
 }
 
 // handOutFiles gives each keeper and relay, and the clients, a network file in a folder of its own, as on separate machines.

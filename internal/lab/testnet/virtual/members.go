@@ -10,9 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/checkers"
 	"kestrelgrid.example/assay/internal/lab/testnet/fault"
 	"kestrelgrid.example/assay/internal/lab/testnet/meddle"
 	"kestrelgrid.example/assay/internal/lab/testnet/monitor"
@@ -20,10 +23,12 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/proxy"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/skew"
+	"kestrelgrid.example/assay/internal/lab/testnet/stage"
 	"kestrelgrid.example/assay/internal/lab/testnet/stall"
 	"kestrelgrid.example/assay/internal/lab/testnet/swarm"
 	"kestrelgrid.example/assay/internal/relay"
 	"kestrelgrid.example/assay/internal/setup"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/support/dial"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -41,6 +46,11 @@ func (w *world) startMembers(status *monitor.Monitor, population *scenario.Popul
 	}
 	if err := status.Await(w.ctx, allReady); err != nil {
 		return err
+	}
+	for _, k := range w.keepers {
+		if err := w.startCheckers(k); err != nil {
+			return err
+		}
 	}
 	for _, r := range w.Network.GetRelays().GetRelays() {
 		if err := w.startRelay(r); err != nil {
@@ -146,6 +156,32 @@ func (w *world) found(data *memdisk.Disk, id uint64) error {
 		return err
 	}
 	return errors.Join(setup.BootstrapLog(opened.Log, genesis), opened.Log.Close())
+}
+
+// A checker has so many cores and bytes, and its link to its keeper this delay each way.
+const checkerCores, checkerMemory, checkerDelay = 2, 1 << 30, 5 * time.Millisecond
+
+func (w *world) startCheckers(keeper *fault.Member) error {
+	if w.Scenario.Checkers == 0 {
+		return nil
+	}
+	key, err := keys.LoadChecker(w.CheckerKey(keeper.Keeper))
+	for i := 0; i < w.Scenario.Checkers && err == nil; i++ {
+		name, link := stage.CheckerName(keeper.Keeper, i+1), new(proxy.Link)
+		link.Impose(proxy.Condition{Delay: checkerDelay})
+		m := &fault.Member{Parts: new(stall.Switch)}
+		if w.Scenario.CheckersMisbehave() {
+			m.Parts.Dir = w.Folder.Join("stalls", name)
+		}
+		keeper.Checkers = append(keeper.Checkers, m)
+		err = w.launch(m, name, func(p *program, log *slog.Logger) error {
+			return checkers.Run(p.life, checkers.Config{
+				Key: key, Cores: checkerCores, Memory: checkerMemory, Compute: stall.Checker(m.Parts.Dir), OnServing: sync.OnceFunc(p.sayReady),
+				Dial: w.dialer(p, map[string]*proxy.Link{key.GetKeeper().GetPeerAddress(): link}), Logger: log,
+			})
+		})
+	}
+	return err
 }
 
 func (w *world) startRelay(listed *pb.Relay) error {

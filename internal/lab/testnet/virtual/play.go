@@ -65,7 +65,7 @@ func Play(ctx context.Context, s *scenario.Scenario, dir string, progress io.Wri
 	defer time.AfterFunc(longestRun, func() { w.fail(fmt.Errorf("the run has not ended after %v", longestRun)) }).Stop()
 	err := w.play(procedures)
 	err = cmp.Or(context.Cause(w.ctx), err)
-	for _, m := range slices.Concat(w.hosts, w.relays, w.keepers) {
+	for _, m := range slices.Concat(w.hosts, w.relays, fault.CheckersOf(w.keepers), w.keepers) {
 		m.Stop(ctx)
 	}
 	if err != nil {
