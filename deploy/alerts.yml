@@ -161,6 +161,15 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "Keeper {{ $labels.instance }} has no seed share."}
+      - alert: AssayTooFewCheckers
+        expr: assay_keeper_sample_cores < assay_keeper_sample_cores_needed
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Keeper {{ $labels.instance }} has too few cores to settle in time if half the weight falls silent. Run assay status."}
+      - alert: AssayCheckerWrong
+        expr: assay_keeper_wrong_checkers > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A checker of keeper {{ $labels.instance }} has given a wrong output. Its log says which."}
       - alert: AssayArchiveBehind
         expr: assay_keeper_epoch - assay_keeper_archived_epoch > 1
         for: 15m

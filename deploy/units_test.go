@@ -8,7 +8,7 @@ import (
 )
 
 func TestUnitsRestartAfterAnyUnaskedExit(t *testing.T) {
-	for _, node := range []string{"keeper", "relay", "host", "auditor"} {
+	for _, node := range []string{"keeper", "relay", "checker", "host", "auditor"} {
 		unit := string(get(os.ReadFile("systemd/assay-" + node + ".service")))
 		for _, setting := range []string{"Restart=always", "StartLimitIntervalSec=0"} {
 			if !strings.Contains(unit, "\n"+setting+"\n") {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/keeper/members"
@@ -107,15 +108,14 @@ func checkerNotes(status *pb.NetworkStatus) (notes []string) {
 	served := map[string][]uint64{}
 	for _, report := range reportsOf(status) {
 		id, c := report.GetKeeper(), report.GetStatus().GetChecking()
-		switch {
-		case c.GetCores() < c.GetCoresNeeded():
-			notes = append(notes, fmt.Sprintf("Keeper %d has %d checkers, and %d cores for samples in all. With half the weight silent it needs %d: see assay checkers --help.",
-				id, c.GetCheckers(), c.GetCores(), c.GetCoresNeeded()))
-		case c.GetCheckers() > 0:
-			notes = append(notes, fmt.Sprintf("Keeper %d has %d checkers, and %d cores for samples in all.", id, c.GetCheckers(), c.GetCores()))
+		has := fmt.Sprintf("Keeper %d has %s for samples, with %s.", id, english.Plural(int(c.GetCores()), "core", ""), english.Plural(int(c.GetCheckers()), "checker", ""))
+		if c.GetCores() < c.GetCoresNeeded() {
+			notes = append(notes, fmt.Sprintf("%s It needs %d if half the weight falls silent: see assay checkers --help.", has, c.GetCoresNeeded()))
+		} else if c.GetCheckers() > 0 {
+			notes = append(notes, has)
 		}
-		if wrong := c.GetWrongCheckers(); wrong > 0 {
-			notes = append(notes, fmt.Sprintf("Keeper %d has found %d checkers wrong. Its log says which.", id, wrong))
+		if wrong := int(c.GetWrongCheckers()); wrong > 0 {
+			notes = append(notes, fmt.Sprintf("Keeper %d has found %s wrong. Its log says which.", id, english.Plural(wrong, "checker", "")))
 		}
 		for _, machine := range c.GetMachines() {
 			served[string(machine)] = append(served[string(machine)], id)

@@ -101,6 +101,11 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	o.readLogs(ctx)
+	if c.Scenario.FaultyKeeper() != 0 {
+		if err := RecordStatuses(ctx, c.Client, record); err != nil {
+			return err
+		}
+	}
 	awaitFeed(c.Scenario.Epochs)
 	keys := population.PublicKeys(population.Weighted())
 	if err := o.readStatements(ctx, keys); err != nil {
@@ -172,4 +177,19 @@ func (o *observer) streamed(a client.Attempt) {
 		})
 		facts = facts[n:]
 	}
+}
+
+// RecordStatuses writes down each keeper's status, by which a run with a faulty keeper is judged.
+func RecordStatuses(ctx context.Context, c *client.Client, record *history.Writer) error {
+	for _, k := range c.Keepers() {
+		asked := client.Attempt{Keeper: k.GetId(), Request: new(pb.GetStatusRequest)}
+		asked.Response, asked.Err = c.PatientlyAt(k.GetId()).GetStatus(ctx, new(pb.GetStatusRequest))
+		call, err := history.NewCall(asked)
+		if err != nil {
+			return err
+		}
+		call.AtUs = record.Now()
+		record.Write(call)
+	}
+	return nil
 }

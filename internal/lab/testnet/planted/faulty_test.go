@@ -22,11 +22,11 @@ import (
 	"kestrelgrid.example/assay/internal/lab/buildtest/inject"
 	"kestrelgrid.example/assay/internal/lab/history"
 	"kestrelgrid.example/assay/internal/lab/promise"
+	"kestrelgrid.example/assay/internal/lab/testnet/observer"
 	"kestrelgrid.example/assay/internal/lab/testnet/report"
 	"kestrelgrid.example/assay/internal/lab/testnet/run"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/stage"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 const underLoad = `
@@ -195,17 +195,7 @@ func (f faultyRun) payAndRecord(ctx context.Context, binary string, st *stage.St
 			}
 		}
 	}
-	for _, k := range c.Keepers() {
-		asked := client.Attempt{Keeper: k.GetId(), Request: new(pb.GetStatusRequest)}
-		asked.Response, asked.Err = c.PatientlyAt(k.GetId()).GetStatus(ctx, new(pb.GetStatusRequest))
-		call, err := history.NewCall(asked)
-		if err != nil {
-			return err
-		}
-		call.AtUs = record.Now()
-		record.Write(call)
-	}
-	return nil
+	return observer.RecordStatuses(ctx, c, record)
 }
 
 // payOut returns what the bank has sent. A step that got no answer is repeated.

@@ -24,8 +24,12 @@ func loadScenario(t *testing.T, name string) *scenario.Scenario {
 func TestClassesKeepEveryPromise(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
+	wantClassesToKeepEveryPromise(t, loadScenario(t, "classes.toml"))
+}
+
+func wantClassesToKeepEveryPromise(t *testing.T, s *scenario.Scenario) {
 	const onTheBrokenModule = 4
-	r := playOut(t, loadScenario(t, "classes.toml"))
+	r := playOut(t, s)
 	for _, v := range r.Violations {
 		t.Errorf("%s: %s", v.Promise, v.Detail)
 	}
