@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/runner"
 	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/vote"
@@ -42,6 +43,8 @@ type Config struct {
 	// Runner, if it has a command, runs the samples of RunnerClass's module on which no bond rests.
 	Runner      runner.Config
 	RunnerClass string
+	// Modules is nil, except for a machine that is played in virtual time.
+	Modules *load.Cache
 	// Dial opens the TCP connection; a net.Dialer does if it is nil.
 	Dial dial.Func
 	// Compute runs a job's samples; (*vote.Checker).Run if it is nil. Tests make it slow or wrong.

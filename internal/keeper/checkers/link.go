@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -42,12 +41,13 @@ type link struct {
 	conn   *tls.Conn
 	in     *bufio.Reader
 
-	writing sync.Mutex
+	// writing is a lock. A mutex would stop virtual time while its holder waits for the network.
+	writing chan struct{}
 	out     *bufio.Writer
 }
 
 func newLink(ctx context.Context, conn *tls.Conn) *link {
-	l := &link{conn: conn, in: bufio.NewReader(patientConn{conn}), out: bufio.NewWriter(conn)}
+	l := &link{conn: conn, in: bufio.NewReader(patientConn{conn}), writing: make(chan struct{}, 1), out: bufio.NewWriter(conn)}
 	l.ctx, l.hangUp = context.WithCancelCause(ctx)
 	// TLS's own farewell would block if the other end is not reading.
 	context.AfterFunc(l.ctx, func() { _ = conn.NetConn().Close() })
@@ -66,8 +66,8 @@ func (c patientConn) Read(p []byte) (int, error) {
 
 // send hangs up if it fails.
 func (l *link) send(message *pb.CheckerMessage) {
-	l.writing.Lock()
-	defer l.writing.Unlock()
+	l.writing <- struct{}{}
+	defer func() { <-l.writing }()
 	_, err := protodelim.MarshalTo(l.out, message)
 	if err == nil {
 		err = l.out.Flush()

@@ -52,7 +52,7 @@ func (s *session) prepare(puzzles []*pb.ClassPuzzle) {
 			InTurn: func(ctx context.Context, unit func() error) error { return s.onACore(ctx, params, unit) },
 		}
 		s.tasks.Go(func() {
-			compiled, err := load.Module(ctx, params.GetPuzzle(), load.From(p.GetModule()))
+			compiled, err := s.Modules.Module(ctx, params.GetPuzzle(), load.From(p.GetModule()))
 			if err != nil {
 				s.Logger.Error("cannot load a module, so the keeper runs its samples itself", "reason", err)
 				return
@@ -106,7 +106,7 @@ func (s *session) run(ctx context.Context, job *pb.SampleJob, module []byte, res
 	if err := protocol.CheckVersion("the keeper's epoch", protocol.RulesOf(sealed)); err != nil {
 		return err
 	}
-	work, err := load.Puzzle(ctx, sealed.GetParams(), load.From(module))
+	work, err := s.Modules.Puzzle(ctx, sealed.GetParams(), load.From(module))
 	if err != nil {
 		return err
 	}

@@ -276,7 +276,8 @@ func TestGeneratedSchedulesRepeatAndCoverEveryAction(t *testing.T) {
 		}
 	}
 	const keepersOnly = 3         // wipe, rollback and skew
-	plain := len(actions) - 2 - 3 // only GenerateMajority has mute and miss_removal, and only a bad day a faulty relay
+	// Only GenerateMajority has mute and miss_removal, only a bad day a faulty relay, and only checkers give wrong outputs.
+	plain := len(actions) - 2 - 3 - 2
 	if len(onKeepers) != plain || len(onHosts) != plain-keepersOnly || len(targets) != 5 {
 		t.Errorf("covered only %v on keepers, %v on hosts and %v", onKeepers, onHosts, targets)
 	}

@@ -159,7 +159,7 @@ func (w *world) found(data *memdisk.Disk, id uint64) error {
 }
 
 // A checker has so many cores and bytes, and its link to its keeper this delay each way.
-const checkerCores, checkerMemory, checkerDelay = 2, 1 << 30, 5 * time.Millisecond
+const checkerCores, checkerMemory, checkerDelay = 8, 8 << 30, 5 * time.Millisecond
 
 func (w *world) startCheckers(keeper *fault.Member) error {
 	if w.Scenario.Checkers == 0 {
@@ -175,10 +175,14 @@ func (w *world) startCheckers(keeper *fault.Member) error {
 		}
 		keeper.Checkers = append(keeper.Checkers, m)
 		err = w.launch(m, name, func(p *program, log *slog.Logger) error {
-			return checkers.Run(p.life, checkers.Config{
+			config := checkers.Config{
 				Key: key, Cores: checkerCores, Memory: checkerMemory, Compute: stall.Checker(m.Parts.Dir), OnServing: sync.OnceFunc(p.sayReady),
 				Dial: w.dialer(p, map[string]*proxy.Link{key.GetKeeper().GetPeerAddress(): link}), Logger: log,
-			})
+			}
+			if unit := w.Scenario.UnitTime; unit > 0 {
+				config.Modules = newMachine(checkerCores, unit, keeper.Keeper)
+			}
+			return checkers.Run(p.life, config)
 		})
 	}
 	return err
