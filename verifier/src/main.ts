@@ -4,15 +4,17 @@ import { parseArgs } from "node:util";
 import { BadInput, Discrepancy, reason } from "./errors.js";
 import { readNetwork } from "./export.js";
 import { hex } from "./frame.js";
-import { checkpointHash } from "./hashes.js";
+import { checkpointHash, networkId } from "./hashes.js";
 import { onOutputError } from "./output.js";
-import { verifyProofFile } from "./proven.js";
+import { readSignedWeights, verifyProofFile } from "./proven.js";
 import { verifyPath, type Verified } from "./verify.js";
+import { checkSignedHead } from "./weight-tree.js";
 
-const USAGE = `Usage: assay-verifier PATH [--network FILE] [--without-openings] [--json]
+const USAGE = `Usage: assay-verifier PATH [--network FILE [--proof FILE]] [--without-openings] [--json]
        assay-verifier --proof FILE --network FILE [--json]
 
 Recounts an export, or each file in a folder, from its log entries. With --proof, checks a proof of an outcome, a payment or a weight.
+Given both, it holds the weights that keepers signed in the proof to the recount.
 The exit code is 0 if all agrees, 1 at the first discrepancy, and 2 for bad input or a failed write.`;
 
 const OPTIONS = {
@@ -28,6 +30,8 @@ const OUTCOMES = ["passed", "failed", "undecided", "upheld", "rejected", "abando
 interface Report {
   ok: boolean;
   epochs: ReturnType<typeof describe>[];
+  /** The epoch whose signed weights agree with the recount. */
+  signedWeights?: number;
   /** What a clean recount could not establish. */
   unchecked: string[];
   discrepancy?: string;
@@ -44,15 +48,26 @@ function describe({ epoch, hosts, after }: Verified) {
   };
 }
 
-async function recount(path: string, networkFile: string, withoutOpenings: boolean): Promise<Report> {
+async function recount(
+  path: string,
+  networkFile: string,
+  withoutOpenings: boolean,
+  proofFile?: string,
+): Promise<Report> {
   const network = networkFile ? await readNetwork(networkFile) : undefined;
   const report: Report = { ok: true, epochs: [], unchecked: [] };
   if (!network) report.unchecked.push("that the keys are your network's: give --network");
   if (withoutOpenings)
     report.unchecked.push("the proofs of pruned openings, and under rules 1 and 2 the rulings on them");
   try {
+    let signed = network && proofFile ? await readSignedWeights(network, proofFile) : undefined;
     for await (const verified of verifyPath(path, { network, withoutOpenings })) {
       report.epochs.push(describe(verified));
+      if (signed?.head?.epoch === verified.epoch.number) {
+        checkSignedHead(networkId(verified.network), signed, verified.epoch.weights);
+        report.signedWeights = Number(verified.epoch.number);
+        signed = undefined;
+      }
       if (verified.stray) {
         report.ok = false;
         report.discrepancy ??= `epoch ${verified.epoch.number}: ${verified.stray}; it changes no result`;
@@ -61,6 +76,7 @@ async function recount(path: string, networkFile: string, withoutOpenings: boole
       const from = "its weights, balances and settings, and which keys may sign";
       report.unchecked.push(`that epoch ${verified.epoch.number} follows from the one before: ${from}`);
     }
+    if (signed) throw new BadInput(`${proofFile} is of epoch ${signed.head?.epoch}, whose export was not given`);
   } catch (error) {
     if (!(error instanceof Discrepancy)) throw error;
     return { ...report, ok: false, discrepancy: error.message };
@@ -76,6 +92,7 @@ function print(report: Report): void {
     const counts = OUTCOMES.map((outcome) => `${outcomes[outcome]} ${outcome}`).join(", ");
     console.log(`Epoch ${epoch} agrees with the recount: ${claims} claims (${counts}) and ${payouts} payouts.`);
   }
+  if (report.signedWeights) console.log(`So do the weights that keepers signed for epoch ${report.signedWeights}.`);
   if (!report.ok) console.log(`Discrepancy: ${report.discrepancy}`);
   else for (const what of report.unchecked) console.log(`Not checked: ${what}.`);
 }
@@ -103,13 +120,12 @@ async function main(args: string[]): Promise<number> {
     return 0;
   }
   if (values.proof !== undefined) {
-    if (!values.network || positionals.length > 0)
-      throw new BadInput(`give --proof with --network, and no path\n\n${USAGE}`);
-    return showProof(values.proof, values.network, values.json ?? false);
+    if (!values.network || !values.proof) throw new BadInput(`give --proof a file, and --network\n\n${USAGE}`);
+    if (positionals.length === 0) return showProof(values.proof, values.network, values.json ?? false);
   }
   const [path, ...extra] = positionals;
   if (path === undefined || extra.length > 0) throw new BadInput(`give one path\n\n${USAGE}`);
-  const report = await recount(path, values.network, values["without-openings"]);
+  const report = await recount(path, values.network, values["without-openings"], values.proof);
   if (values.json) console.log(JSON.stringify(report, null, 2));
   else print(report);
   return report.ok ? 0 : 1;

@@ -1,10 +1,16 @@
 // Reads a proof's file, and says what it proves.
 import { readFile } from "node:fs/promises";
 import { fromJsonString } from "@bufbuild/protobuf";
-import { ProofSchema, type Proof, type WeightPage, type WeightProof } from "../gen/assay/v1/proof_pb.js";
+import {
+  ProofSchema,
+  type Proof,
+  type SignedWeights,
+  type WeightPage,
+  type WeightProof,
+} from "../gen/assay/v1/proof_pb.js";
 import { Outcome, type Fact, type Network } from "../gen/assay/v1/record_pb.js";
 import { LineKind, type Line } from "../gen/assay/v1/statement_pb.js";
-import { BadInput, Discrepancy, reason } from "./errors.js";
+import { BadInput, Discrepancy, reason, within } from "./errors.js";
 import { hex } from "./frame.js";
 import { checkProof } from "./proof.js";
 import { isOwn } from "./weight-proof.js";
@@ -41,6 +47,16 @@ function describeWeight({ table, key, row }: WeightProof): string {
 
 function describeTable({ table }: WeightPage): string {
   return `Epoch ${table?.head?.epoch}: the whole table of weights, with ${table?.head?.rows} rows.`;
+}
+
+/** The signed head in a valid proof of weights. */
+export async function readSignedWeights(network: Network, path: string): Promise<SignedWeights> {
+  const proof = await readProof(path);
+  const [table, another] = [proof.weight?.table, proof.weightPages[0]?.table].filter((one) => one !== undefined);
+  if (!table || another || proof.inclusions.length > 0 || proof.statement)
+    throw new BadInput(`beside an export, ${path} must prove one weight or one table, and nothing else`);
+  within(path, () => checkProof(network, proof));
+  return table;
 }
 
 export async function verifyProofFile(network: Network, path: string): Promise<ProofReport> {

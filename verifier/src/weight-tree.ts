@@ -1,13 +1,14 @@
 // The tree of weights that a settlement leaves.
 import { create } from "@bufbuild/protobuf";
-import { WeightRowSchema, type WeightRow } from "../gen/assay/v1/proof_pb.js";
+import { SignedWeightsSchema, WeightRowSchema, type SignedWeights, type WeightRow } from "../gen/assay/v1/proof_pb.js";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import type { Books } from "./books.js";
 import { Table } from "./draw.js";
-import { at, hex, sum } from "./frame.js";
+import { demand } from "./errors.js";
+import { at, hex, same, sum } from "./frame.js";
 import { isInShadow } from "./shadow.js";
 import { rootOf } from "./tree.js";
-import { rowLeaf } from "./weight-proof.js";
+import { rowLeaf, weightsHash } from "./weight-proof.js";
 
 export function rowsOf(hosts: pb.HostRecord[], after: pb.Checkpoint): WeightRow[] {
   const paced = new Map(hosts.filter(({ payout }) => payout?.pace).map((host) => [hex(host.key), host]));
@@ -19,6 +20,12 @@ export function rowsOf(hosts: pb.HostRecord[], after: pb.Checkpoint): WeightRow[
 }
 
 export const leavesOf = (rows: WeightRow[]) => rows.map((row, i) => rowLeaf(row, at(rows, (i + 1) % rows.length).key));
+
+/** Throws a Discrepancy unless keepers have signed the very head that a recount has. */
+export function checkSignedHead(network: Uint8Array, signed: SignedWeights, head?: pb.WeightsHead): void {
+  const recounted = head && weightsHash(network, create(SignedWeightsSchema, { head }));
+  demand(recounted && same(recounted, weightsHash(network, signed)), "keepers signed other weights than the log makes");
+}
 
 /** Its table's hash is made from the rows themselves, so that the signed table must be the next snapshot's. */
 export function headOf(books: Books, rows: WeightRow[], after: pb.Checkpoint): pb.WeightsHead {

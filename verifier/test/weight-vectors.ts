@@ -94,7 +94,7 @@ function prove(rows: WeightRow[], wanted: Uint8Array, index?: number, shown?: st
   });
 }
 
-function pagesOf(rows: WeightRow[], table = tableOf(rows)): WeightPage[] {
+export function pagesOf(rows: WeightRow[], table = tableOf(rows)): WeightPage[] {
   const starts = Array.from({ length: Math.ceil(rows.length / PAGE_ROWS) || 1 }, (_, i) => i * PAGE_ROWS);
   const leaves = leavesOf(rows);
   const roots = starts.map((start) => rootOf(leaves.slice(start, start + PAGE_ROWS)));
