@@ -91,6 +91,9 @@ func (c *cashier) readEpoch(rec *record) {
 		c.places[string(e.GetToken())]--
 		c.result.expect(c.places[string(e.GetToken())] >= 0, "epoch %d: token %.4x has enrolled too many", rec.Number, e.GetToken())
 	}
+	for _, row := range c.imports(rec) {
+		c.credit(row.GetHost(), row.GetBalance(), 0)
+	}
 	for key, h := range rec.hosts {
 		c.purseOf([]byte(key)).earned += h.GetPayout().GetReward()
 	}

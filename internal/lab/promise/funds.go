@@ -44,6 +44,9 @@ func (r *run) causes(rec *record) map[cause]int64 {
 		}
 	}
 	rec.addFleetFees(due)
+	for _, row := range r.imports(rec) {
+		due[cause{host: string(row.GetHost()), kind: pb.LineKind_LINE_KIND_OPENING}] = int64(row.GetBalance())
+	}
 	for _, o := range r.charged(rec) {
 		due[cause{host: string(o.GetOwner()), other: string(o.GetMachine()), kind: pb.LineKind_LINE_KIND_FEE}] -= int64(rec.summary.GetParams().GetFee())
 	}
@@ -95,7 +98,7 @@ func checkLines(r *run, rec *record, statements map[string][]*pb.Line, due map[c
 	if rec.Number == 1 {
 		first, _ := holdings(rec.log.Before)
 		for key, amount := range first {
-			due[cause{host: key, kind: pb.LineKind_LINE_KIND_OPENING}] = int64(amount)
+			due[cause{host: key, kind: pb.LineKind_LINE_KIND_OPENING}] += int64(amount)
 		}
 	}
 	held, _ := holdings(rec.log.After)

@@ -70,6 +70,7 @@ var checkers = []checker{
 	{"orders", "once, whole or never", ordersHappenOnce, nil, marketRuns},
 	{"payouts", "paid once", payoutsHappenOnce, nil, marketRuns},
 	{"cash", "cash waits, and is paid once", cashWaits, nil, someRuns},
+	{"shadow", "no money until one list goes live", shadowEndsOnce, nil, someRuns},
 	{"keys", "replaced keys are refused", replacedKeysAreRefused, nil, marketRuns},
 	{"grants", "no key does more than it may", keysKeepToTheirGrants, nil, someRuns},
 	{"owners", "owners' orders hold", ownersOrdersHold, nil, marketRuns},

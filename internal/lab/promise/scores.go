@@ -61,12 +61,16 @@ func checkExcusedWeights(r *run, rec *record, result *Result) {
 	if before == nil {
 		return
 	}
+	imported := r.importedWeights(r.records[rec.Number-2])
 	for key, h := range rec.hosts {
 		was, is := before.hosts[key].GetPayout(), h.GetPayout().GetExcusedWeight()
 		if was == nil {
 			continue
 		}
 		most := dueExcusedWeight(was, before.hosts[key].GetClaim())
+		if weight, listed := imported[key]; listed {
+			most = weight
+		}
 		// It all lapses once a host is no longer known, which a pace rules out.
 		if is != most && (is != 0 || was.GetPace() > 0) {
 			result.broken(rec.Number, "%s has an excused weight of %d, and is due %d", r.label(h.GetKey()), is, most)

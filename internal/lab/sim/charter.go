@@ -55,9 +55,11 @@ func (w *world) found(window time.Duration, additions []addition) (err error) {
 		moreAccounts, moreClasses := add(w, params)
 		accounts, classes = append(accounts, moreAccounts...), append(classes, moreClasses...)
 	}
+	shadow := w.launch.found(params, accounts)
 	if w.genesis, err = ledger.Genesis(params, roster, accounts, 0, classes...); err != nil {
 		return err
 	}
+	w.genesis.Shadow = shadow
 	w.planRollout()
 	w.operator = operator{key: ledgertest.Key("operator"), members: w.founders, smallest: len(w.founders)}
 	w.network = &pb.Network{

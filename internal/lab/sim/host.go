@@ -41,6 +41,8 @@ type host struct {
 	next   int // the keeper to ask
 	// lateMs is when a tardy host votes, counted from the deadline.
 	lateMs int64
+	// joinsLive is set if it claims nothing while the network is in shadow.
+	joinsLive bool
 	// rested lists the epochs in which it has held back a claim, as it was excused.
 	rested []uint64
 
@@ -97,7 +99,7 @@ func (h *host) plan(view *ledger.View) (commands []ledger.Verified) {
 	standing := view.Standing(h.public())
 	switch view.Phase() {
 	case pb.Phase_PHASE_WORK:
-		if standing.GetScore() == 0 && !h.rests(standing, view.Number()) {
+		if standing.GetScore() == 0 && !h.rests(standing, view.Summary()) {
 			commands = append(commands, h.claim(view.Summary(), h.classIn(view.Summary(), standing.GetAccount())))
 		}
 	case pb.Phase_PHASE_VALIDATION, pb.Phase_PHASE_ESCALATION:

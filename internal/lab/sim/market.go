@@ -53,8 +53,9 @@ func (w *world) excuseHost() {
 	})
 }
 
-func (h *host) rests(standing *pb.Standing, epoch uint64) bool {
-	excused := protocol.Excused(standing.GetAccount().GetAbsence(), epoch)
+func (h *host) rests(standing *pb.Standing, open *pb.Epoch) bool {
+	absence, epoch := standing.GetAccount().GetAbsence(), open.GetNumber()
+	excused := max(absence.GetLeasedUntil(), absence.GetPausedUntil()) >= epoch || h.joinsLive && open.GetParams().GetShadow()
 	if excused && !slices.Contains(h.rested, epoch) {
 		h.rested = append(h.rested, epoch)
 	}

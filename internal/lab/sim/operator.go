@@ -138,7 +138,7 @@ func (w *world) operate() {
 	if w.now > o.calmAt+vouchDelay {
 		w.vouchIfAsked()
 	}
-	if o.order == nil && !w.rollout.pending && !slices.ContainsFunc(o.members, w.behind) {
+	if o.order == nil && !w.rollout.pending && !w.launch.pending() && !slices.ContainsFunc(o.members, w.behind) {
 		w.finish()
 	} else if w.now > max(o.calmAt, o.readAt)+calmLimit {
 		for _, p := range w.running() {

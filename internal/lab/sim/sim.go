@@ -115,6 +115,8 @@ type world struct {
 	operator  operator
 	rollout   rollout
 	calm      bool
+	// launch is nil unless the network is founded in shadow.
+	launch *launch
 	// forger is the keeper that proposes false batches, or 0.
 	forger uint64
 	// fastMs is how far all clocks are ahead, and leadMs how far record time may be.
