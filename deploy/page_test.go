@@ -59,8 +59,8 @@ func build(t *testing.T) string {
 	return program
 }
 
-// followPage runs a page's sh blocks in a folder.
-func followPage(t *testing.T, page, dir string) {
+// followPage runs a page's sh blocks in a folder, with some more variables.
+func followPage(t *testing.T, page, dir string, variables ...string) {
 	bin := filepath.Dir(build(t))
 	var script string
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(get(os.ReadFile("../docs/"+page)), -1) {
@@ -70,6 +70,7 @@ func followPage(t *testing.T, page, dir string) {
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-euv", "-o", "pipefail", "-c", script)
 	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "no_proxy=127.0.0.1")
+	shell.Env = append(shell.Env, variables...)
 	for _, name := range strings.Fields("K1 K2 K3 K4 K5 K6 K7 RELAY SITE") {
 		shell.Env = append(shell.Env, name+"="+freePair(t))
 	}

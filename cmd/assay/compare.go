@@ -8,6 +8,7 @@ import (
 	"slices"
 	"text/tabwriter"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator"
@@ -64,15 +65,15 @@ or unlisted (it is not in the file). Shares and their change are percentages.`,
 }
 
 func printTurnout(w io.Writer, all []operator.Compared) {
-	for _, line := range []struct{ state, meaning string }{
-		{operator.Joined, "have joined"}, {operator.Absent, "are absent"}, {operator.Unknown, "have no account"},
+	for _, line := range []struct{ state, title string }{
+		{operator.Joined, "Joined"}, {operator.Absent, "Absent"}, {operator.Unknown, "With no account"},
 	} {
 		if hosts, share := operator.Turnout(all, line.state); hosts > 0 || line.state == operator.Joined {
-			fmt.Fprintf(w, "%d of the file's hosts %s, with %.1f%% of its weight.\n", hosts, line.meaning, share)
+			fmt.Fprintf(w, "%s: %d %s, with %.1f%% of the file's weight.\n", line.title, hosts, english.PluralWord(hosts, "host", ""), share)
 		}
 	}
 	if hosts, _ := operator.Turnout(all, operator.Unlisted); hosts > 0 {
-		fmt.Fprintf(w, "%d hosts have a score, and are not in the file.\n", hosts)
+		fmt.Fprintf(w, "With a score, and not in the file: %d %s.\n", hosts, english.PluralWord(hosts, "host", ""))
 	}
 }
 
@@ -96,7 +97,7 @@ func printChanges(w io.Writer, all []operator.Compared) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	printLargest(table, "would gain", gain, shift)
 	printLargest(table, "would lose", lose, shift)
-	printLargest(table, "have no score yet", missing, func(c operator.Compared) float64 { return c.Old })
+	printLargest(table, "with no score yet", missing, func(c operator.Compared) float64 { return c.Old })
 	return table.Flush()
 }
 

@@ -48,11 +48,11 @@ func creditedIn(t *testing.T, c *keepertest.Cluster) uint64 {
 func TestCompareNamesWhoGainsLosesAndIsMissing(t *testing.T) {
 	t.Parallel()
 	c, file := inShadow(t), fileHolding(t, oldHosts)
-	expectOn(t, c, compareCommand(), 0, "0 of the file's hosts have joined", file)
+	expectOn(t, c, compareCommand(), 0, "Joined: 0 hosts", file)
 	playWith(c, c.Hosts[:3]...)
 	out := strings.Join(strings.Fields(expectOn(t, c, compareCommand(), 0, "", file)), " ")
 	for _, want := range []string{
-		"3 of the file's hosts have joined, with 40.0% of its weight", "1 of the file's hosts have no account, with 20.0%", "16.7% of all pay",
+		"Joined: 3 hosts, with 40.0%", "With no account: 1 host, with 20.0%", "16.7% of all pay",
 		"2 would gain", "0.2 256 50.000% 33.333% -33.3% host-2", "0.4 - - - absent host-3",
 	} {
 		if !strings.Contains(out, want) {
