@@ -91,6 +91,9 @@ func (f *goLiveFlags) run(cmd *cobra.Command, o operator.Operator, _ []string) e
 func printSwitch(w io.Writer, plan *operator.Switch) {
 	printTurnout(w, plan.Compared)
 	fmt.Fprintf(w, "The balances add up to %d. An epoch of the hosts with a score would cost about %.0f.\n", plan.Balances, plan.EpochCost)
+	if plan.Small {
+		fmt.Fprintln(w, "Keepers run every sample, and will go on so until `assay params --small-below` turns committees on.")
+	}
 	if len(plan.Lockouts) > 0 {
 		fmt.Fprintf(w, "%d of those, with %.1f%% of the work, could not go on claiming:\n", len(plan.Lockouts), 100*plan.LockedShare)
 	}

@@ -31,6 +31,8 @@ type Switch struct {
 	// Lockouts are the hosts with scores that could not go on claiming, and LockedShare is their share of that cost.
 	Lockouts    []Lockout
 	LockedShare float64
+	// Small is set if too few hosts have scores for the main class to have committees.
+	Small bool
 
 	now    *pb.GetSettingsResponse
 	hash   []byte
@@ -167,6 +169,8 @@ func (s *Switch) foresee(m *survey, list []*pb.ImportRow) {
 			}
 		}
 	}
+	main := m.classes[protocol.MainClass]
+	s.Small = len(main.hosts) < int(main.params.GetSmallBelow())
 	s.LockedShare = locked / max(s.EpochCost, 1)
 }
 
