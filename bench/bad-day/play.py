@@ -62,7 +62,7 @@ mean_score = 2048
 SILENT = '\n[[group]]\nbehaviour = "silent"\nweight_share = {silent}\npick = "heaviest"\n'
 
 
-def options() -> argparse.Namespace:
+def parser() -> argparse.ArgumentParser:
     p = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     p.add_argument("--hosts", type=int, default=2000)
     p.add_argument("--keepers", type=int, default=5)
@@ -78,7 +78,7 @@ def options() -> argparse.Namespace:
     p.add_argument("--build-only", action="store_true")
     p.add_argument("--dir", help="keep the run in this new folder")
     p.add_argument("--profile", type=int, default=0, help="with --dir, profile a keeper for so many seconds")
-    return p.parse_args()
+    return p
 
 
 def family(pid: int) -> list[int]:
@@ -248,8 +248,7 @@ class Day:
         return 0
 
 
-def main() -> int:
-    o = options()
+def main(o: argparse.Namespace, day: type[Day]) -> int:
     started: list[Process] = []
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with tempfile.TemporaryDirectory() as scratch:
@@ -260,7 +259,7 @@ def main() -> int:
             return 0
         folder.mkdir(exist_ok=True)
         try:
-            return Day(o, folder, built, started).play()
+            return day(o, folder, built, started).play()
         finally:
             for process in started:
                 if process.poll() is None:
@@ -269,4 +268,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(parser().parse_args(), Day))

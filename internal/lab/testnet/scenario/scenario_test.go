@@ -275,7 +275,7 @@ func TestGeneratedSchedulesRepeatAndCoverEveryAction(t *testing.T) {
 			}
 		}
 	}
-	const keepersOnly = 3         // wipe, rollback and skew
+	const keepersOnly = 3 // wipe, rollback and skew
 	// Only GenerateMajority has mute and miss_removal, only a bad day a faulty relay, and only checkers give wrong outputs.
 	plain := len(actions) - 2 - 3 - 2
 	if len(onKeepers) != plain || len(onHosts) != plain-keepersOnly || len(targets) != 5 {
