@@ -137,7 +137,7 @@ func (s *state) needUnbanned(a *account) error {
 
 // needUnbannedOwner refuses a new machine even before the ban's first epoch, so that it can pull no other host into the ban.
 func needUnbannedOwner(owner *account) error {
-	if ban := owner.ban(); ban != nil {
+	if ban := owner.ban(); ban != nil { // guard: banned-owner
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "this owner can add no machine, as the operator has banned it %s", protocol.BanTerms(ban))
 	}
 	return nil
@@ -148,12 +148,12 @@ func (s *state) outlasts(ban *pb.Ban) bool { return ban != nil && !s.hasCome(ban
 
 // bannedNext reports whether an account is to have no weight after a settlement in this entry.
 func (s *state) bannedNext(a *account) bool {
-	return s.outlasts(a.ban()) || s.outlasts(s.ownerOf(a).ban())
+	return s.outlasts(a.ban()) || s.outlasts(s.ownerOf(a).ban()) // guard: banned-fleet
 }
 
 // dropEndedBan takes an account of the next checkpoint.
 func (s *state) dropEndedBan(next *pb.Account) {
-	if !s.outlasts(next.GetBan()) {
+	if !s.outlasts(next.GetBan()) { // guard: ban-ends
 		next.Ban = nil
 	}
 }

@@ -70,6 +70,11 @@ func (c *cashier) readEpoch(rec *record) {
 		for key, amount := range first {
 			c.credit([]byte(key), amount, 0)
 		}
+		for _, a := range rec.log.Before.GetAccounts() {
+			for _, token := range a.GetTokens() {
+				c.places[string(token.GetKey())] = int(token.GetMachines())
+			}
+		}
 	}
 	carriedOut := map[protocol.OrderKey]*pb.PastOrder{}
 	for _, past := range rec.log.After.GetOrders() {

@@ -139,6 +139,7 @@ func covers(rights []pb.Right, o *pb.Order) bool {
 		pb.Right_RIGHT_REWARD:      credits && o.GetEarnings(),
 		pb.Right_RIGHT_DEBIT:       slices.ContainsFunc(o.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 }),
 		pb.Right_RIGHT_HOLD:        o.HoldEpoch != nil,
+		pb.Right_RIGHT_BAN:         len(o.GetBans())+len(o.GetUnbans()) > 0,
 	} {
 		if needed && !slices.Contains(rights, right) {
 			return false

@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -214,7 +215,7 @@ func checkOvertime(r *run, rec *record, result *Result) {
 	for _, h := range rec.claims {
 		unused := h.GetClaim().GetUnusedOvertimeMs()
 		follows := rec.log == nil || rec.summary.GetVersion() < protocol.Version4 ||
-			rec.mayCountAt(rec.log.sealedClaimAt(h), sealAt-unused)
+			slices.ContainsFunc(rec.log.sealedClaimAt(h), func(at claimTime) bool { return rec.mayCountAt(at, sealAt-unused) })
 		if unused < sealAt-rec.summary.GetSealedAt() || unused > max(sealAt-usualSeal, 0) || !follows {
 			result.broken(rec.Number, "%s is said to have left %d ms of overtime unused", r.label(h.GetKey()), unused)
 		}

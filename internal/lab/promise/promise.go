@@ -73,6 +73,7 @@ var checkers = []checker{
 	{"shadow", "no money until one list goes live", shadowEndsOnce, nil, someRuns},
 	{"keys", "replaced keys are refused", replacedKeysAreRefused, nil, marketRuns},
 	{"grants", "no key does more than it may", keysKeepToTheirGrants, nil, someRuns},
+	{"bans", "banned keys stay out", bansHold, nil, someRuns},
 	{"owners", "owners' orders hold", ownersOrdersHold, nil, marketRuns},
 	{"modules", "modules stay, and harm nobody", modulesStayAndHarmNobody, nil, someRuns},
 	{"fairness", "faults cost hosts nothing", faultsCostNothing, nil, someRuns},

@@ -21,6 +21,9 @@ type recount struct {
 	openings []*pb.Opening
 	// claimedAt is when each claim was first logged.
 	claimedAt map[claimPost]claimTime
+	// doubtfulAt has in its place the copies that a ban may have refused.
+	doubtfulAt map[claimPost][]claimTime
+	bans       *banning
 	// held has, by host, the notes that keepers have logged and still hold, and notedAt the last seal_at for which each has logged any.
 	held    map[string][]heldNote
 	notedAt map[uint64]int64
@@ -82,6 +85,7 @@ func (rec *record) readLog(log *history.Log) *recount {
 		Log: log, rec: rec, claims: make([]loggedClaim, len(rec.claims)), rosters: newRosters(log),
 		clock: serviceClock{summary: rec.summary, spans: map[uint64][]span{}, seeders: map[uint64][]uint64{}, work: newWorkClock(rec.summary, log)},
 		held:  map[string][]heldNote{}, notedAt: map[uint64]int64{},
+		bans: readBans(rec.summary, log), doubtfulAt: map[claimPost][]claimTime{},
 		claimedAt: map[claimPost]claimTime{}, takenBack: map[signedBy]bool{}, receipts: map[uint64]*history.Answer{},
 		signers: map[string]string{}, sealedSigners: map[string]string{}, nonces: map[string]uint64{}, refused: map[string]uint64{},
 	}
@@ -158,16 +162,27 @@ func postOf(c *pb.Claim) claimPost {
 }
 
 func (l *recount) readClaim(entry *pb.Entry, c *pb.Claim) {
-	post := postOf(c)
-	if bytes.Equal(c.GetChallenge(), l.rec.summary.GetChallenge()) {
-		l.claimedAt[post] = cmp.Or(l.claimedAt[post], claimTime{stamp: entry.GetStamp(), sealAt: l.clock.work.seal.due, unforgiven: l.postsAreIn()})
+	if !bytes.Equal(c.GetChallenge(), l.rec.summary.GetChallenge()) {
+		return
+	}
+	post, at := postOf(c), claimTime{stamp: entry.GetStamp(), sealAt: l.clock.work.seal.due, unforgiven: l.postsAreIn()}
+	switch l.bans.barred[c] {
+	case unbarred:
+		l.claimedAt[post] = cmp.Or(l.claimedAt[post], at)
+	case mayBeBarred:
+		l.doubtfulAt[post] = append(l.doubtfulAt[post], at)
 	}
 }
 
-// sealedClaimAt returns when a host's sealed claim was first logged, or zeros if it never was.
-func (l *recount) sealedClaimAt(h *pb.HostRecord) claimTime {
+// sealedClaimAt returns when a host's sealed claim was first logged, or zeros if it never was. Any copies that a ban may have refused come before that.
+func (l *recount) sealedClaimAt(h *pb.HostRecord) []claimTime {
 	key := string(h.GetKey())
-	return l.claimedAt[claimPost{signedBy{key, l.sealedSigners[key]}, string(h.GetClaim().GetRoot())}]
+	post := claimPost{signedBy{key, l.sealedSigners[key]}, string(h.GetClaim().GetRoot())}
+	doubtful := l.doubtfulAt[post]
+	if at, logged := l.claimedAt[post]; logged || len(doubtful) == 0 {
+		return append(slices.Clip(doubtful), at)
+	}
+	return doubtful
 }
 
 func (l *recount) readOpening(entry *pb.Entry, o *pb.Opening) {

@@ -61,7 +61,7 @@ func checkClaimsLogged(r *run, rec *record, result *Result) {
 		return
 	}
 	for _, h := range rec.claims {
-		if rec.log.sealedClaimAt(h) == (claimTime{}) {
+		if rec.log.sealedClaimAt(h)[0] == (claimTime{}) {
 			result.broken(rec.Number, "the sealed claim of %s is neither a logged post nor a note that two keepers held", r.label(h.GetKey()))
 		}
 	}

@@ -67,7 +67,7 @@ func checkNextTable(r *run, rec *record, result *Result) {
 }
 
 func stays(p *pb.Payout) bool {
-	return !p.GetLeft() && p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED
+	return !p.GetLeft() && !p.GetBanned() && p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED
 }
 
 // nextWeight returns the weight that a host which stays is due.
