@@ -33,7 +33,9 @@ func (p *Prover) GetFeed(ctx context.Context, r *pb.GetFeedRequest) (*pb.GetFeed
 	size := uint64(min(cmp.Or(r.GetPageSize(), proof.MaxFeedItems), proof.MaxFeedItems))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	onLoad := func(epoch uint64) { p.havePeersLoad(ctx, &pb.FeedPlace{Epoch: epoch, WithNotices: from.GetWithNotices()}) }
+	onLoad := func(epoch uint64) {
+		p.havePeersLoad(ctx, &pb.FeedPlace{Epoch: epoch, WithNotices: from.GetWithNotices()})
+	}
 	page, err := p.Feed(ctx, feed.Query{From: from, Size: size, OnLoad: onLoad}, 1)
 	if err != nil {
 		return nil, err
