@@ -1,4 +1,4 @@
-// Malformed or forged uses of what version 5 added for markets. The audit and this verifier must both refuse each.
+// Malformed or forged uses of what versions 5 and 7 added for markets. The audit and this verifier must both refuse each.
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -7,9 +7,10 @@ import { WireType } from "@bufbuild/protobuf/wire";
 import * as pb from "../gen/assay/v1/record_pb.js";
 import { BadInput } from "../src/errors.js";
 import { Reader, type Item } from "../src/export.js";
-import { EMPTY, at } from "../src/frame.js";
+import { EMPTY, at, u64 } from "../src/frame.js";
 import * as hashes from "../src/hashes.js";
 import { LONGEST_DELAY_MS } from "../src/limits.js";
+import { withoutPrices } from "../src/shadow.js";
 import { verifyExport } from "../src/verify.js";
 import { batchSigner } from "./invent/batches.js";
 import { newJointSigner, newSigner, type Signer } from "./invent/cast.js";
@@ -70,7 +71,7 @@ function invent(version: number) {
   };
 }
 
-const [v4, v5] = [invent(4), invent(5)];
+const [v4, v5, v6, v7] = [invent(4), invent(5), invent(6), invent(7)];
 const { scene, id, epoch, params, roster, host, owner, order, ownerOrder, goodbye, instruction, enrolment } = v5;
 const { operator, dice } = scene;
 const [heir, joint] = [newSigner(dice), newJointSigner(dice, 2, 3)];
@@ -192,12 +193,56 @@ const DOCTORED: [name: string, reason: RegExp, Kind][] = [
   ["an upgrade with no epoch", /no epoch/, order({ upgrade: { version: 6 } })],
 ];
 
+const ban = { key: host.key, reason: "é".repeat(100) };
+const keys = (count: number) => Array.from({ length: count }, (_, i) => Buffer.concat([u64(i), Buffer.alloc(24)]));
+const rowsOf = (count: number) => keys(count).map((host) => ({ host }));
+const list = { listHash: id, length: 2 ** 20, firstRow: 2 ** 20 - 2, rows: rowsOf(2) };
+const goLive = (fields: object) => v7.order({ goLive: { ...list, ...fields } });
+const mayBan = { ...grant, rights: [pb.Right.BAN] };
+
+const SOUND_UNDER_7: Record<string, Kind> = {
+  "the most bans": v7.order({ bans: [ban], unbans: keys(999), freeze: [host.key] }),
+  "a right to ban": v7.order({ grants: [mayBan] }),
+  "the end of the longest list": goLive({}),
+  "the longest part of a list": goLive({ firstRow: 0, rows: rowsOf(10_000) }),
+};
+
+const DOCTORED_UNDER_7: typeof DOCTORED = [
+  ["too many bans", /keys of its bans/, v7.order({ bans: [ban], unbans: keys(1000) })],
+  ["a key that is banned and unbanned", /keys of its bans/, v7.order({ bans: [ban], unbans: [ban.key] })],
+  ["a ban of a short key", /keys of its bans/, v7.order({ bans: [{ ...ban, key: id.subarray(1) }] })],
+  ["an unban beside a transfer", /and transfers/, v7.order({ unbans: [host.key], transfers: [{ host: host.key }] })],
+  ["a ban with no reason", /ban is malformed/, v7.order({ bans: [{ ...ban, reason: "" }] })],
+  ["a reason that is too long", /ban is malformed/, v7.order({ bans: [{ ...ban, reason: `${ban.reason}.` }] })],
+  ["a reason with a control character", /ban is malformed/, v7.order({ bans: [{ ...ban, reason: "a\u009b" }] })],
+  ["a ban that ends before 1970", /ban is malformed/, v7.order({ bans: [{ ...ban, until: -1n }] })],
+  ["a ban that names its epoch", /ban is malformed/, v7.order({ bans: [{ ...ban, fromEpoch: 1n }] })],
+  ["a ban made into an unban", /not signed/, changed(v7.order({ bans: [ban] }), { bans: [], unbans: [ban.key] })],
+  ["an order of params in shadow", /shadow/, v7.order({ params: withoutPrices(v7.params) })],
+  ["a class in shadow", /shadow/, v7.order({ class: "gpu", params: withoutPrices(v7.params) })],
+  ["an empty go_live", /go_live/, v7.order({ goLive: {} })],
+  ["a cancellation with rows", /go_live/, goLive({ cancel: true })],
+  ["a cancellation with a length", /go_live/, v7.order({ goLive: { cancel: true, length: 1 } })],
+  ["a list that is too long", /go_live/, goLive({ length: list.length + 1 })],
+  ["a part that is too long", /go_live/, goLive({ firstRow: 0, rows: rowsOf(10_001) })],
+  ["rows past the list's end", /go_live/, goLive({ firstRow: list.firstRow + 1 })],
+  ["rows whose places wrap around", /go_live/, goLive({ firstRow: 2 ** 32 - 1 })],
+  ["rows out of order", /go_live/, goLive({ rows: list.rows.toReversed() })],
+  ["a list with no hash", /go_live/, goLive({ listHash: EMPTY })],
+];
+
 const TOO_EARLY: Record<string, Kind> = {
   "a class": v4.order({ class: "gpu", params: v4.params }),
   "a pool": v4.order({ params: { ...v4.params, rewardPool: 1n } }),
   "a grant": v4.order({ grants: [grant] }),
   "a pause": v4.goodbye({ pauseUntil: v4.epoch + 9n }),
 };
+
+const TOO_EARLY_UNDER_6: typeof DOCTORED = [
+  ["a ban under rules 6", /version 6 has no/, v6.order({ bans: [ban] })],
+  ["a right to ban under rules 6", /grant is malformed/, v6.order({ grants: [mayBan] })],
+  ["going live under rules 6", /version 6 has no/, v6.order({ goLive: list })],
+];
 
 const recount = (items: Item[]) => verifyExport(new Reader(items.values()), {});
 
@@ -209,19 +254,25 @@ function assertAudit(items: Item[], status: number, output: RegExp): void {
   assert.match(audit.stdout, output);
 }
 
-for (const [name, kind] of Object.entries(SOUND)) {
-  test(`both pass over ${name} that is sound, and does not count`, async () => {
-    assertAudit(v5.with(kind), 0, /Epoch/);
-    await recount(v5.with(kind));
-  });
+function testCommands(invented: typeof v5, sound: typeof SOUND, doctored: typeof DOCTORED): void {
+  for (const [name, kind] of Object.entries(sound)) {
+    test(`both pass over ${name} that is sound, and does not count`, async () => {
+      assertAudit(invented.with(kind), 0, /Epoch/);
+      await recount(invented.with(kind));
+    });
+  }
+
+  for (const [name, reason, kind] of doctored) {
+    test(`both refuse ${name}`, async () => {
+      await assert.rejects(recount(invented.with(kind)), reason);
+      assertAudit(invented.with(kind), 1, /entry 1\b/);
+    });
+  }
 }
 
-for (const [name, reason, kind] of DOCTORED) {
-  test(`both refuse ${name}`, async () => {
-    await assert.rejects(recount(v5.with(kind)), reason);
-    assertAudit(v5.with(kind), 1, /entry 1\b/);
-  });
-}
+testCommands(v5, SOUND, DOCTORED);
+testCommands(v6, {}, TOO_EARLY_UNDER_6);
+testCommands(v7, SOUND_UNDER_7, DOCTORED_UNDER_7);
 
 for (const [name, kind] of Object.entries(TOO_EARLY)) {
   test(`both refuse ${name} in a batch of version 4`, async () => {
@@ -229,6 +280,16 @@ for (const [name, kind] of Object.entries(TOO_EARLY)) {
     assertAudit(v4.with(kind), 1, /entry 1\b/);
   });
 }
+
+test("both refuse a ban in a checkpoint of rules 6", async () => {
+  const items = v6.items.map((item): Item => {
+    if (item.case !== "before") return item;
+    const accounts = item.value.accounts.map((a) => ({ ...a, ban: create(pb.BanSchema, { reason: "early" }) }));
+    return { ...item, value: { ...item.value, accounts } };
+  });
+  await assert.rejects(recount(items), /version 6 has no Account.ban/);
+  assertAudit(items, 1, /first checkpoint has a field of later rules/);
+});
 
 const $unknown = [{ no: 999, wireType: WireType.Varint, data: Uint8Array.of(1) }];
 const isUnknownField = (error: unknown) =>

@@ -19,6 +19,8 @@ func checkStart(network *pb.Network, x export, before *pb.Checkpoint, previous *
 		return discrepancy("the export is of network %x, not %x", protocol.NetworkID(x.network), protocol.NetworkID(network))
 	case len(commits) == 0 || !bytes.Equal(commits[0], network.GetGroupKey()):
 		return discrepancy("its roster's seed shares are not of the network's group key")
+	case hasLaterField(before, before.GetVersion()):
+		return discrepancy("its first checkpoint has a field of later rules than %d", before.GetVersion())
 	case before.GetEpoch() == 0:
 		return discrepancy("epochs count from 1")
 	case before.GetEpoch() == 1 && !bytes.Equal(hash, network.GetGenesisHash()):

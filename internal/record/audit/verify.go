@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/legacy/rules2"
 	"kestrelgrid.example/assay/internal/legacy/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -27,6 +29,9 @@ func (r *replay) verify(run []item) {
 	var places []*item
 	for i := range run {
 		batch := run[i].GetEntry().GetBatch()
+		if hasLaterField(batch, batch.GetVersion()) {
+			run[i].err = cmp.Or(run[i].err, discrepancy("entry %d is one that keepers skip: it has a field of later rules than %d", run[i].GetEntry().GetIndex(), batch.GetVersion()))
+		}
 		for _, command := range batch.GetCommands() {
 			if batch.GetVersion() >= protocol.Version5 && !lacksProof(command.GetOpening()) {
 				together, places = append(together, command), append(places, &run[i])
@@ -46,6 +51,16 @@ func (r *replay) verify(run []item) {
 		}
 		fail(places[i], command, err)
 	}
+}
+
+// hasLaterField reports whether a message has a field that this program knows, and the rules of its version do not.
+// Keepers find that as they decode the log, which an export's reader does not do.
+func hasLaterField(m proto.Message, version uint32) bool {
+	if version < protocol.Version5 || version >= protocol.Version {
+		return false
+	}
+	encoded, err := proto.Marshal(m)
+	return err != nil || protocol.HasLaterField(encoded, m.ProtoReflect().Descriptor(), version)
 }
 
 // lacksProof reports whether an opening of today's rules has a proof that the export leaves out.
