@@ -64,12 +64,15 @@ func (k *Keeper) serveBulletins(peerMux *http.ServeMux) {
 	feeds := map[string]*serve.Limits{api.SignerServiceFollowSignerProcedure: {Name: "feeds of bulletins", MaxBody: maxRequest, ExtraBytes: bulletins.MaxFeedBytes, Stream: true}}
 	k.server.Handle(api.NewSignerServiceHandler(k.bulletins.ForRelays(k.uplink.CheckListed), k.server.Options(feeds)))
 	followed := func() (*pb.Roster, *pb.RelayList) { return k.followedRoster(), k.uplink.RelaysAfter(0) }
-	hasWeight := func(host []byte) bool {
-		_, found := k.core.View().Table().Find(host)
-		return found
+	weightOf := func(host []byte) uint64 {
+		table := k.core.View().Table()
+		if row, found := table.Find(host); found {
+			return table.Row(row).Weight
+		}
+		return 0
 	}
 	service := &serve.Bulletins{
-		Signers: k.signers, Followed: followed, PresenceHash: envelope.PresenceAtKeeper(k.signer.Network, k.ID()), HasWeight: hasWeight,
+		Signers: k.signers, Followed: followed, PresenceHash: envelope.PresenceAtKeeper(k.signer.Network, k.ID()), WeightOf: weightOf,
 	}
 	service.Register(k.server)
 }

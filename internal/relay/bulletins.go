@@ -19,7 +19,7 @@ func (r *Relay) serveBulletins() {
 	}
 	service := &serve.Bulletins{
 		Signers: r.signers, Followed: followed, PresenceHash: envelope.PresenceAtRelay(board.Network, r.ID()),
-		HasWeight: func(host []byte) bool { return r.state.Load().hasWeight(host) },
+		WeightOf: func(host []byte) uint64 { return r.state.Load().weightOf(host) },
 	}
 	service.Register(r.server)
 }

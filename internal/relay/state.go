@@ -46,6 +46,8 @@ type state struct {
 	tableID, table []byte
 	hosts          []byte
 	scores         []uint64
+	// weights are those of the table's rows.
+	weights []uint64
 	// descents are the table's rows whose keys are below the one before. Each class is in order of key, so only a class's first can be.
 	descents []int
 	// marks is nil until all claims have come.
@@ -76,7 +78,7 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 		bare.tooLarge = true
 		return bare, nil
 	}
-	next.addRows(message.GetTableKeys())
+	next.addRows(message.GetTableKeys(), message.GetTableWeights())
 	seal := next.epoch.GetSeal()
 	if !bytes.Equal(seal.GetId(), s.epoch.GetSeal().GetId()) {
 		next.hosts, next.scores, next.marks = nil, nil, nil
@@ -97,13 +99,17 @@ func (s *state) after(message *pb.FollowResponse, marked bool) (_ *state, err er
 	return &next, err
 }
 
-func (s *state) addRows(keys []byte) {
+func (s *state) addRows(keys []byte, weights []uint64) {
 	first := len(s.table) / keySize
 	if first == 0 {
-		s.descents = nil
+		s.descents, s.weights = nil, nil
 	}
 	s.table = append(s.table, keys...)
 	rows := columns.Keys(s.table)
+	if len(weights) != rows.Len()-first {
+		weights = slices.Repeat([]uint64{1}, rows.Len()-first)
+	}
+	s.weights = append(s.weights, weights...)
 	for row := max(first, 1); row < rows.Len() && len(s.descents) < protocol.MaxClasses; row++ {
 		if bytes.Compare(rows.At(row), rows.At(row-1)) < 0 {
 			s.descents = append(s.descents, row)
@@ -111,18 +117,17 @@ func (s *state) addRows(keys []byte) {
 	}
 }
 
-// hasWeight reports whether the table has a host.
-func (s *state) hasWeight(host []byte) bool {
+// weightOf returns a host's weight, or 0 if the table lacks it.
+func (s *state) weightOf(host []byte) uint64 {
 	rest := columns.Keys(s.table)
-	for _, row := range slices.Backward(s.descents) {
-		start := min(row*keySize, len(rest))
-		if _, found := rest[start:].Find(host); found {
-			return true
+	for _, first := range slices.Backward(slices.Concat([]int{0}, s.descents)) {
+		start := min(first*keySize, len(rest))
+		if row, found := rest[start:].Find(host); found {
+			return s.weights[first+row]
 		}
 		rest = rest[:start]
 	}
-	_, found := rest.Find(host)
-	return found
+	return 0
 }
 
 // withoutCopy returns the state with no table and no claims.

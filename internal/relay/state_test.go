@@ -99,7 +99,7 @@ func TestARelayFindsTheHostsOfEveryClass(t *testing.T) {
 		for _, rows := range table.messages {
 			message := &pb.FollowResponse{TableId: []byte{table.id}}
 			for _, n := range rows {
-				message.TableKeys = append(message.TableKeys, key(n)...)
+				message.TableKeys, message.TableWeights = append(message.TableKeys, key(n)...), append(message.TableWeights, uint64(n))
 			}
 			var err error
 			if s, err = s.after(message, false); err != nil {
@@ -107,8 +107,12 @@ func TestARelayFindsTheHostsOfEveryClass(t *testing.T) {
 			}
 		}
 		for n := range byte(10) {
-			if want := slices.Contains(slices.Concat(table.messages...), n); s.hasWeight(key(n)) != want {
-				t.Errorf("table %d has host %d: %t", table.id, n, !want)
+			var want uint64
+			if slices.Contains(slices.Concat(table.messages...), n) {
+				want = uint64(n)
+			}
+			if weight := s.weightOf(key(n)); weight != want {
+				t.Errorf("in table %d host %d has the weight %d", table.id, n, weight)
 			}
 		}
 	}

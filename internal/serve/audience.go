@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,8 @@ import (
 
 // audience is a server's streams of bulletins. None has a timer, and one in frames has no goroutine either. It is safe for concurrent use.
 type audience struct {
+	weightOf func(host []byte) uint64
+
 	mu      sync.Mutex
 	members []*member
 	// beatsAt has when each member's next beat is due, in Unix nanoseconds. A revision does not move
@@ -27,8 +30,11 @@ type member struct {
 	// push sends an issue. It may wait for the client.
 	push func(*issue)
 	beat time.Duration
-	// spare is set if its client has another stream, which is not.
+	// host is whose it is, if that is known. spare is set if its client has another stream, which is not.
+	host  []byte
 	spare bool
+	// turn is when it is told of a revision.
+	turn int
 	// place is where it stands in the audience's lists.
 	place int
 }
@@ -37,7 +43,8 @@ type member struct {
 func (a *audience) join(r *pb.StreamBulletinsRequest, push func(*issue)) (leave func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	m := &member{push: push, beat: beatOf(r), spare: r.GetSpare(), place: len(a.members)}
+	m := &member{push: push, beat: beatOf(r), host: r.GetPresence().GetHost(), spare: r.GetSpare(), place: len(a.members)}
+	m.turn = a.turnOf(m)
 	a.members, a.beatsAt = append(a.members, m), append(a.beatsAt, time.Now().Add(m.beat).UnixNano())
 	return func() { a.remove(m) }
 }
@@ -51,25 +58,33 @@ func (a *audience) remove(m *member) {
 	a.members, a.beatsAt = slices.Delete(a.members, last, last+1), a.beatsAt[:last]
 }
 
-// everyone returns all members, the spare ones last.
+// A host that hears of a challenge late loses pay in proportion to its weight, so the least is lost if the heaviest
+// are told first. Weights of the same number of bits share a turn, and spare streams have a second round of turns.
+const turnsARound = 64 + 1
+
+func (a *audience) turnOf(m *member) int {
+	turn := turnsARound - 1
+	if m.host != nil {
+		turn -= bits.Len64(a.weightOf(m.host))
+	}
+	if m.spare {
+		turn += turnsARound
+	}
+	return turn
+}
+
+// everyone returns all members, in the order of their turns.
 func (a *audience) everyone() []*member {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	all := make([]*member, len(a.members))
-	first, last := 0, len(all)-1
+	var turns [2 * turnsARound][]*member
 	for _, m := range a.members {
-		if m.spare {
-			all[last] = m
-			last--
-		} else {
-			all[first] = m
-			first++
-		}
+		turns[m.turn] = append(turns[m.turn], m)
 	}
-	return all
+	return slices.Concat(turns[:]...)
 }
 
-// dueForBeat returns the members whose beat is due, and sets their next.
+// dueForBeat returns the members whose beat is due, and sets their next. Their turns follow the weights from then.
 func (a *audience) dueForBeat(now time.Time) (due []*member) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -77,7 +92,7 @@ func (a *audience) dueForBeat(now time.Time) (due []*member) {
 	for place, at := range a.beatsAt {
 		if at <= nowNs {
 			m := a.members[place]
-			due = append(due, m)
+			due, m.turn = append(due, m), a.turnOf(m)
 			a.beatsAt[place] = nowNs + int64(m.beat) - (nowNs-at)%int64(m.beat)
 		}
 	}

@@ -38,7 +38,12 @@ func newNewsroom(t testing.TB, memory int64) *newsroom {
 	n := &newsroom{service: &Bulletins{
 		Signers:      &bulletins.Signers{Board: &bulletins.Board{Network: loneKeeper.Network, Roster: func() *pb.Roster { return roster }}},
 		Followed:     func() (*pb.Roster, *pb.RelayList) { return nil, nil },
-		PresenceHash: []byte("this server"), HasWeight: func(host []byte) bool { return bytes.Equal(host, weightyHost.Public()) },
+		PresenceHash: []byte("this server"), WeightOf: func(host []byte) uint64 {
+			if bytes.Equal(host, weightyHost.Public()) {
+				return 1
+			}
+			return 0
+		},
 	}}
 	n.revise()
 	n.fixture = newFixtureOf(t, memory, api.UnimplementedRecordServiceHandler{}, n.service.Register)
@@ -124,6 +129,30 @@ func TestSpareStreamsAreToldLast(t *testing.T) {
 	if !slices.Equal(order, []bool{false, false, false, true, true}) {
 		t.Errorf("they are told in the order %v", order)
 	}
+}
+
+func TestTheHeaviestHostsAreToldFirst(t *testing.T) {
+	weights := map[string]uint64{"light": 100, "heavy": 1 << 63, "middling": 4000, "spare": 1 << 63}
+	all := audience{weightOf: func(host []byte) uint64 { return weights[string(host)] }}
+	var order []string
+	for _, host := range []string{"spare", "newcomer", "light", "heavy", "middling"} {
+		request := &pb.StreamBulletinsRequest{Presence: &pb.Presence{Host: []byte(host)}, Spare: host == "spare"}
+		all.join(request, func(*issue) { order = append(order, host) })
+	}
+	want := func(hosts ...string) {
+		t.Helper()
+		order = nil
+		for _, m := range all.everyone() {
+			m.push(nil)
+		}
+		if !slices.Equal(order, hosts) {
+			t.Errorf("they are told in the order %v", order)
+		}
+	}
+	want("heavy", "middling", "light", "newcomer", "spare")
+	weights["newcomer"] = 9000
+	all.dueForBeat(time.Now().Add(usualBeat))
+	want("heavy", "newcomer", "middling", "light", "spare")
 }
 
 func TestClientsThatDoNotReadHoldUpNoOther(t *testing.T) {

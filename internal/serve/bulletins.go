@@ -33,9 +33,9 @@ type Bulletins struct {
 	Signers *bulletins.Signers
 	// Followed returns the signed roster and list of relays that clients should have. Either may be nil.
 	Followed func() (*pb.Roster, *pb.RelayList)
-	// PresenceHash is what a host signs to show this server whose a connection is, and HasWeight says whether that is of interest.
+	// PresenceHash is what a host signs to show this server whose a connection is, and WeightOf returns its weight in the table.
 	PresenceHash []byte
-	HasWeight    func(host []byte) bool
+	WeightOf     func(host []byte) uint64
 
 	audience audience
 
@@ -48,7 +48,7 @@ func (b *Bulletins) Register(server *Server) {
 	streams := &Limits{Name: "streams of bulletins", MaxBody: kib, Stream: true}
 	server.Handle(api.NewBulletinServiceHandler(b, server.Options(map[string]*Limits{api.BulletinServiceStreamBulletinsProcedure: streams})))
 	server.HandleFramed(api.BulletinServiceName, b)
-	server.bulletins = b
+	server.bulletins, b.audience.weightOf = b, b.WeightOf
 }
 
 // StreamBulletins sends all hosts the same few hundred bytes, and asks no keeper for any of them.
@@ -71,16 +71,18 @@ func (b *Bulletins) StreamBulletins(ctx context.Context, r *pb.StreamBulletinsRe
 }
 
 // welcome fails if there is nothing to stream yet. It gives the connection its host's share, if the request shows whose it is.
+// Any presence that it leaves in the request is true.
 func (b *Bulletins) welcome(ctx context.Context, r *pb.StreamBulletinsRequest) error {
 	if b.Signers.Board.Latest() == nil {
 		return errNoBulletin
 	}
 	host := r.GetPresence().GetHost()
-	if len(host) != len(admit.Key{}) || IsKnown(ctx) || !b.HasWeight(host) {
+	if len(host) != len(admit.Key{}) {
+		r.Presence = nil
 		return nil
 	}
 	err := protocol.CheckSignature(host, b.PresenceHash, r.GetPresence().GetSignature())
-	if err == nil {
+	if err == nil && !IsKnown(ctx) && b.WeightOf(host) > 0 {
 		Recognize(ctx, admit.Key(host))
 	}
 	Charge(ctx, SignatureWork)

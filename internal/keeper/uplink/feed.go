@@ -101,7 +101,8 @@ func (f *feed) addRows(table *committee.Table, message *pb.FollowResponse) {
 	count := min(table.Len()-int(f.rows), itemsPerMessage)
 	message.TableKeys = make([]byte, 0, count*len(protocol.Key{}))
 	for i := range count {
-		message.TableKeys = append(message.TableKeys, table.Row(int(f.rows)+i).ID...)
+		row := table.Row(int(f.rows) + i)
+		message.TableKeys, message.TableWeights = append(message.TableKeys, row.ID...), append(message.TableWeights, row.Weight)
 	}
 	f.rows += uint32(count)
 }

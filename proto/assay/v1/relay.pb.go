@@ -682,6 +682,8 @@ type FollowResponse struct {
 	// They are sent as the epoch opens, so that at the seed a claim takes only a few bytes.
 	TableId   []byte `protobuf:"bytes,8,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	TableKeys []byte `protobuf:"bytes,9,opt,name=table_keys,json=tableKeys,proto3" json:"table_keys,omitempty"`
+	// Those rows' weights, which set only the order in which a relay tells its hosts of news. Keepers of version 6 send none.
+	TableWeights []uint64 `protobuf:"varint,70000,rep,packed,name=table_weights,json=tableWeights,proto3" json:"table_weights,omitempty"`
 	// The next claims of the epoch's seal, once all rows have been sent. A step leads from the row of the message's
 	// last claimant that has one, or from -1, to this claimant's. A step of 0 takes the next key from other_keys instead.
 	Steps     []int32  `protobuf:"varint,10,rep,packed,name=steps,proto3" json:"steps,omitempty"`
@@ -761,6 +763,13 @@ func (x *FollowResponse) GetTableId() []byte {
 func (x *FollowResponse) GetTableKeys() []byte {
 	if x != nil {
 		return x.TableKeys
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetTableWeights() []uint64 {
+	if x != nil {
+		return x.TableWeights
 	}
 	return nil
 }
@@ -1149,7 +1158,7 @@ const file_assay_v1_relay_proto_rawDesc = "" +
 	"\aseal_id\x18\x03 \x01(\fR\x06sealId\x12\x16\n" +
 	"\x06claims\x18\x04 \x01(\rR\x06claims\x12\x19\n" +
 	"\btable_id\x18\x05 \x01(\fR\atableId\x12\x12\n" +
-	"\x04rows\x18\x06 \x01(\rR\x04rows\"\xd8\x02\n" +
+	"\x04rows\x18\x06 \x01(\rR\x04rows\"\xff\x02\n" +
 	"\x0eFollowResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x14\n" +
 	"\x05facts\x18\x02 \x01(\x04R\x05facts\x12(\n" +
@@ -1157,7 +1166,8 @@ const file_assay_v1_relay_proto_rawDesc = "" +
 	"\x06relays\x18\x04 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x19\n" +
 	"\btable_id\x18\b \x01(\fR\atableId\x12\x1d\n" +
 	"\n" +
-	"table_keys\x18\t \x01(\fR\ttableKeys\x12\x14\n" +
+	"table_keys\x18\t \x01(\fR\ttableKeys\x12%\n" +
+	"\rtable_weights\x18\xf0\xa2\x04 \x03(\x04R\ftableWeights\x12\x14\n" +
 	"\x05steps\x18\n" +
 	" \x03(\x05R\x05steps\x12\x1d\n" +
 	"\n" +
