@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -363,16 +365,21 @@ func TestAnUploadKeepsToPathsThatAnswerPingsLate(t *testing.T) {
 
 func TestAHostWhoseSecondAnswerIsSlowDoesNotAskAllKeepers(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		c, relays := hostOfRelays(t, 4000)
-		c.cluster.confirmation.forHost.Store(true)
+		network, mocks := startMocks(t, 5)
+		c, _ := newClient(t, network, mocks, Options{})
+		must[any](t)(nil, claim(t, c))
+		sealIn(c, time.Minute, 4000)
+		connectPaths(t, c)
 		var questions atomic.Int32
-		for _, m := range relays {
-			m.onQuestion = func(context.Context, *pb.Question) {
-				if questions.Add(1) > 1 {
-					time.Sleep(5 * time.Second)
-				}
-				time.Sleep(time.Millisecond)
+		answer := func(*pb.AsOf) proto.Message {
+			if questions.Add(1) > 1 {
+				time.Sleep(5 * time.Second)
 			}
+			time.Sleep(time.Millisecond)
+			return new(pb.WatchResponse)
+		}
+		for _, m := range mocks {
+			m.answer.Store(&answer)
 		}
 		session := &HostSession{Client: c, news: c.subscribe()}
 		must[*pb.WatchResponse](t)(session.confirmWatch(t.Context(), new(pb.WatchRequest), anyGist))
