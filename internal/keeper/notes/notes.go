@@ -183,11 +183,14 @@ func (h *Holder) check(view *ledger.View, claims []*pb.Claim) {
 	}
 }
 
-// keep takes a valid note. Ties go to the lowest root, so that all keepers keep the same ones.
+// highestFirst gives ties to the lowest root, so that all keepers keep the same notes.
+func highestFirst(a, b *pb.Claim) int {
+	return cmp.Or(cmp.Compare(b.GetScore(), a.GetScore()), bytes.Compare(a.GetRoot(), b.GetRoot()))
+}
+
+// keep takes a valid note.
 func (own *held) keep(claim *pb.Claim) {
-	at, found := slices.BinarySearchFunc(own.valid, claim, func(a, b *pb.Claim) int {
-		return cmp.Or(cmp.Compare(b.GetScore(), a.GetScore()), bytes.Compare(a.GetRoot(), b.GetRoot()))
-	})
+	at, found := slices.BinarySearchFunc(own.valid, claim, highestFirst)
 	// Anyone can replay a note, so only one that is new among the highest counts against its host.
 	if found || at == protocol.NotesAKeeper {
 		return
@@ -219,17 +222,31 @@ func (h *Holder) Hosts() []protocol.Key {
 // Best returns, for each of some hosts whose notes all came by a seal_at, the highest valid one that the record still wants from this keeper.
 func (h *Holder) Best(view *ledger.View, sealAt int64, hosts []protocol.Key) (best []*pb.Claim) {
 	isWanted := func(c *pb.Claim) bool { return view.WantsNote(h.Keeper, sealAt, c) }
-	var unchecked []*pb.Claim
-	h.each(view, sealAt, hosts, func(own *held) {
-		unchecked, own.unchecked = append(unchecked, own.unchecked...), nil
-	})
-	h.check(view, slices.DeleteFunc(unchecked, func(c *pb.Claim) bool { return !isWanted(c) }))
+	// A lower note is checked only if the higher one is false, or no longer wanted.
+	for range protocol.NotesAKeeper {
+		var unchecked []*pb.Claim
+		h.each(view, sealAt, hosts, func(own *held) { unchecked = own.takeRival(unchecked, isWanted) })
+		h.check(view, unchecked)
+	}
 	h.each(view, sealAt, hosts, func(own *held) {
 		if at := slices.IndexFunc(own.valid, isWanted); at >= 0 {
 			best = append(best, own.valid[at])
 		}
 	})
 	return best
+}
+
+// takeRival moves the highest unchecked note that is wanted to a list, unless a valid one that is wanted is higher.
+func (own *held) takeRival(list []*pb.Claim, isWanted func(*pb.Claim) bool) []*pb.Claim {
+	slices.SortFunc(own.unchecked, highestFirst)
+	for at, rival := range own.unchecked {
+		beats := func(valid *pb.Claim) bool { return highestFirst(valid, rival) < 0 && isWanted(valid) }
+		if !slices.ContainsFunc(own.valid, beats) && isWanted(rival) {
+			own.unchecked = slices.Delete(own.unchecked, at, at+1)
+			return append(list, rival)
+		}
+	}
+	return list
 }
 
 func (h *Holder) each(view *ledger.View, sealAt int64, hosts []protocol.Key, visit func(*held)) {
