@@ -32,6 +32,8 @@ const (
 	silenceLimit = 1500 * time.Millisecond
 	// dialLimit bounds a handshake, and the wait for the answer to a ping.
 	dialLimit = 10 * time.Second
+	// No keeper speaks wantsNotices. To a client that offers a protocol of such a name, it says that a handshake is in its queue.
+	wantsNotices = "assay-relay"
 )
 
 // condition is what the last contact with a keeper showed, from best to worst.
@@ -174,14 +176,17 @@ func (r *Relay) newHTTPClient(keeper *pb.Keeper, dialled *atomic.Pointer[net.Con
 		if wasFailing := failing.Swap(err != nil); err != nil && !wasFailing && !errors.Is(err, context.Canceled) {
 			r.log.Warn("cannot reach a keeper", "keeper", keeper.GetId(), "reason", err)
 		}
-		if err == nil {
-			dial.RepeatSoon(conn)
-			dialled.Store(&conn)
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		dial.RepeatSoon(conn)
+		dialled.Store(&conn)
+		return dial.AwaitGreeting(conn), nil
 	}
+	secure := pki.KeeperConfig(keeper.GetId(), keeper.GetKey())
+	secure.NextProtos = []string{"h2", wantsNotices}
 	return &http.Client{Transport: &http.Transport{
-		TLSClientConfig: pki.KeeperConfig(keeper.GetId(), keeper.GetKey()), TLSHandshakeTimeout: dialLimit,
+		TLSClientConfig: secure, TLSHandshakeTimeout: dialLimit,
 		ForceAttemptHTTP2: true, MaxConnsPerHost: 1, DisableCompression: true,
 		DialContext: dialKeeper,
 		HTTP2:       &http.HTTP2Config{SendPingTimeout: dialLimit, PingTimeout: dialLimit},
