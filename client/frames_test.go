@@ -29,7 +29,6 @@ func (m *mock) speakFrames(t testing.TB) {
 	methods.Add(api.ProofServiceName, m)
 	methods.Add(api.RelayServiceName, m)
 	methods.Add(api.BulletinServiceName, m)
-	frames.AddStream(methods, api.BulletinServiceStreamBulletinsProcedure, m.streamBulletins)
 	m.server.TLSConfig.NextProtos = framesOrHTTP
 	m.server.Protocols = new(http.Protocols)
 	m.server.Protocols.SetHTTP2(true)
@@ -66,20 +65,29 @@ func (m *mock) serveFrames(t testing.TB, conn *tls.Conn, methods frames.Methods)
 			go func() {
 				defer open.Add(-1)
 				m.stall(t)
-				_, _ = conn.Write(answerFrame(ctx, conn, methods[h.Path], h, body))
+				_, _ = conn.Write(m.answerFrame(ctx, conn, methods[h.Path], h, body))
 			}()
 		}
 	}
 }
 
-func answerFrame(ctx context.Context, conn *tls.Conn, method frames.Method, h frames.Header, body *frames.Buffer) []byte {
-	request, kind := method.NewRequest(), frames.Answer
-	_ = proto.Unmarshal(body.Bytes, request)
-	response, err := method.Call(ctx, request, func(part proto.Message) error {
-		frame, _ := frames.Encode(frames.Part, h.Call, "", part)
-		_, err := conn.Write(frame.Bytes)
-		return err
-	})
+func (m *mock) answerFrame(ctx context.Context, conn *tls.Conn, method frames.Method, h frames.Header, body *frames.Buffer) []byte {
+	var response proto.Message
+	var err error
+	if h.Path == api.BulletinServiceStreamBulletinsProcedure {
+		request := new(pb.StreamBulletinsRequest)
+		_ = proto.Unmarshal(body.Bytes, request)
+		err = m.streamBulletins(ctx, request, func(part *pb.StreamBulletinsResponse) error {
+			frame, _ := frames.Encode(frames.Part, h.Call, "", part)
+			_, err := conn.Write(frame.Bytes)
+			return err
+		})
+	} else {
+		request := method.NewRequest()
+		_ = proto.Unmarshal(body.Bytes, request)
+		response, err = method.Call(ctx, request)
+	}
+	kind := frames.Answer
 	if err != nil {
 		kind, response = frames.Refusal, refusalOf(err)
 	}

@@ -184,7 +184,7 @@ func (f *framedConnection) readCall(h frames.Header) error {
 			if malformed != nil {
 				return undecodable(malformed)
 			}
-			response, err = method.Call(ctx, request, nil)
+			response, err = method.Call(ctx, request)
 			if err != nil {
 				return err
 			}

@@ -16,22 +16,6 @@ const unreadParts = 8
 
 var errUnread = errors.New("the stream's messages were not read in time")
 
-// AddStream adds a procedure whose answer comes in parts.
-func AddStream[Q, R any, PQ interface {
-	*Q
-	proto.Message
-}, PR interface {
-	*R
-	proto.Message
-}](m Methods, path string, serve func(context.Context, PQ, func(PR) error) error) {
-	m[path] = Method{
-		newRequest: func() proto.Message { return PQ(new(Q)) },
-		stream: func(ctx context.Context, request proto.Message, send func(proto.Message) error) error {
-			return serve(ctx, request.(PQ), func(part PR) error { return send(part) })
-		},
-	}
-}
-
 // Stream sends a request, and decodes each part of its answer into a message before it calls take. A part may have limit bytes.
 // It returns nil if the server ends the stream.
 func (c *Client) Stream(ctx context.Context, procedure string, request, part proto.Message, limit int64, take func() error) error {
