@@ -82,7 +82,8 @@ func TestGoLiveRefusesLikelyMistakesAndLoadsNothing(t *testing.T) {
 	}
 	expectOn(t, c, goLiveCommand(), exitBadInput, "adds up to 400009", "--hosts", file, "--total-balance", "400000")
 	expectOn(t, c, goLiveCommand(), 0, "would cost about 7680", "--hosts", file, "--dry-run")
-	expectOn(t, c, paramsCommand(), 0, "", "--fee", "300")
+	expectOn(t, c, paramsCommand(), 0, "only once it goes live", "--fee", "300")
+	expectOn(t, c, explainCommand(), 0, "in shadow, so nothing was paid", "--epoch", "1", "--host", "host-0")
 	expectOn(t, c, paramsCommand(), 0, "", "--reward-per-unit", "1000", "--fee", "0", "--force")
 	expectOn(t, c, goLiveCommand(), exitBadInput, "typo in the reward", "--hosts", file)
 	playWith(c, c.Hosts[:3]...)

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // shownLockouts is how many of the hosts that a change locks out are listed.
@@ -160,6 +161,9 @@ func (f *paramsFlags) print(cmd *cobra.Command, settings *pb.GetSettingsResponse
 	now, next := new(pb.Params), new(pb.Params)
 	proto.Merge(now, open.GetParams())
 	proto.Merge(next, settings.GetNextParams())
+	if protocol.InShadow(settings.GetShadow()) {
+		fmt.Fprintln(table, "The network is in shadow, so the fee, bonds, reward and pool below hold only once it goes live.")
+	}
 	fmt.Fprintf(table, "SETTING\tEPOCH %d\tFROM EPOCH %d\n", open.GetNumber(), open.GetNumber()+1)
 	later := f.changes.asFlags(next)
 	f.changes.asFlags(now).VisitAll(func(setting *pflag.Flag) {

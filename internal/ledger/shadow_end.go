@@ -75,7 +75,7 @@ func (l *Ledger) importWeight(next *pb.Account, old uint64, scale showing) {
 	next.Absence = protocol.EditAbsence(next.GetAbsence(), func(a *pb.Absence) {
 		a.ExcusedWeight = max(a.GetExcusedWeight(), lacking)
 		a.Unscaled = a.GetUnscaled() || scale.pace == 0 && a.GetExcusedWeight() > 0
-		if awaited {
+		if awaited { // guard: await-absent
 			a.AwaitedUntil = l.number() + protocol.AwaitedEpochs
 		}
 	})

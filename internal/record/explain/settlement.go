@@ -25,6 +25,10 @@ func Settlement(epoch *pb.Epoch, host *pb.HostRecord) []string {
 		t.say("Its class is a trial, which pays and burns nothing, and leaves no weight. Its pace was %d.", p.GetPace())
 		return t
 	}
+	if epoch.GetParams().GetShadow() {
+		t.inShadow(epoch, host)
+		return t
+	}
 	reward, nextWeight := t.reward, t.nextWeight
 	if protocol.RulesOf(epoch) < protocol.Version3 {
 		reward, nextWeight = t.oldReward, t.oldNextWeight
@@ -41,7 +45,7 @@ func Settlement(epoch *pb.Epoch, host *pb.HostRecord) []string {
 	t.say("Its weight in epoch %d is %d; in this one it was %d. That left it with %d free and %d in bond, before any sweep to an owner.",
 		epoch.GetNumber()+1, p.GetNextWeight(), host.GetSeat().GetWeight(), p.GetBalance(), p.GetBond())
 	if p.GetExcused() {
-		t.say("A lease or a pause covered the epoch, so it stays known, and weight that it lost costs it no pay later.")
+		t.say("A lease, a pause or the wait for an imported host covered the epoch, so it stays known, and weight that it lost costs it no pay later.")
 	}
 	switch {
 	case p.GetLeft():
@@ -52,6 +56,21 @@ func Settlement(epoch *pb.Epoch, host *pb.HostRecord) []string {
 		nextWeight(epoch, host)
 	}
 	return t
+}
+
+func (t *text) inShadow(epoch *pb.Epoch, host *pb.HostRecord) {
+	p := host.GetPayout()
+	t.say("The network was in shadow, so nothing was paid, charged or burnt. Its weight in epoch %d is %d; in this one it was %d.",
+		epoch.GetNumber()+1, p.GetNextWeight(), host.GetSeat().GetWeight())
+	switch {
+	case p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:
+		t.say("It made or backed a false claim, which costs all of its weight, and once the network is live a bond too.")
+	case p.GetLeft() || p.GetBanned():
+		t.say("It said goodbye or is banned, so its weight ends.")
+	default:
+		t.say("It did %d of the %s that it owed.", p.GetSlotsDone(), count(p.GetSlotsOwed(), "slot"))
+		t.nextWeight(epoch, host)
+	}
 }
 
 func (t *text) fee(epoch *pb.Epoch, c *pb.ClaimRecord, p *pb.Payout) {
@@ -119,7 +138,7 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 	t.pool(rate)
 	t.say("It lost no bond. At a rate of %s, its pace of %d earns %d in full: four fifths for work, and a fifth for checking.", exactly(rate), pace, p.GetEarned())
 	if excused := p.GetExcusedWeight(); excused > 0 {
-		t.say("It is paid as if it had the %d of weight that a lease or a pause has cost it.", excused)
+		t.say("It is paid as if it had the %d of weight that a lease, a pause or the move from an old system has cost it.", excused)
 	}
 	slots := fmt.Sprintf(" × %d / %d", done, owed)
 	if p.GetForgiven() {
