@@ -93,5 +93,5 @@ func Stakeable(a *pb.Account) uint64 {
 
 // BearsOnFunds reports whether an order moves funds, or says when or how they may leave as cash.
 func BearsOnFunds(o *pb.Order) bool {
-	return len(o.GetTransfers())+len(o.GetFreeze())+len(o.GetThaw()) > 0 || o.GetPayoutDelayMs() > 0 || o.GetAddressKey() != nil
+	return len(o.GetTransfers())+len(o.GetFreeze())+len(o.GetThaw()) > 0 || o.GetPayoutDelayMs() > 0 || o.GetAddressKey() != nil || o.GetGoLive() != nil
 }

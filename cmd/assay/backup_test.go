@@ -79,10 +79,15 @@ func TestABackupFailsWhileNoQuorumSaysHowFarTheRecordHasCome(t *testing.T) {
 // withDataOnDisk returns a network of one keeper, and the data folder of that or a later one.
 func withDataOnDisk(t *testing.T, keeperID uint64, changes ...func(*keeper.Config)) (*keepertest.Cluster, string) {
 	t.Helper()
+	return foundWithDataOnDisk(t, keepertest.Options{}, keeperID, changes...)
+}
+
+func foundWithDataOnDisk(t *testing.T, options keepertest.Options, keeperID uint64, changes ...func(*keeper.Config)) (*keepertest.Cluster, string) {
+	t.Helper()
 	data := t.TempDir()
 	files, err := disk.OS(data)
 	noError(t, err)
-	return keepertest.New(t, keepertest.Options{Configure: func(id uint64, config *keeper.Config) {
+	options.Configure = func(id uint64, config *keeper.Config) {
 		if id != keeperID {
 			return
 		}
@@ -93,7 +98,8 @@ func withDataOnDisk(t *testing.T, keeperID uint64, changes ...func(*keeper.Confi
 		for _, change := range changes {
 			change(config)
 		}
-	}}), data
+	}
+	return keepertest.New(t, options), data
 }
 
 func TestTheFirstFileOfANetworkThatGrewConfirmsNoBackup(t *testing.T) {

@@ -68,7 +68,7 @@ func (f *goLiveFlags) run(cmd *cobra.Command, o operator.Operator, _ []string) e
 		return err
 	}
 	if plan.LiveEpoch > 0 {
-		fmt.Fprintln(out, "These rows were loaded before.")
+		fmt.Fprintf(out, "These rows were loaded before, for epoch %d.\n", plan.LiveEpoch)
 	} else {
 		printSwitch(out, plan)
 	}

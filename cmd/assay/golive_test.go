@@ -4,10 +4,12 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/signing"
@@ -145,6 +147,35 @@ func TestARepeatVoidsACancellationThatIsOnItsWay(t *testing.T) {
 	arrive := s.stall(orderKind{command: "go-live --cancel"})
 	s.do("go-live --hosts OLD")
 	s.changesNothing("the cancellation", func() { _ = arrive() })
+}
+
+func TestGoLiveSucceedsOnlyOnceARefoundingWouldKeepIt(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c, folder := foundWithListedBackup(t, keepertest.Options{Shadow: true})
+	args := []string{"--hosts", fileHolding(t, "name,weight,balance\nhost-0,1,5\n"), "--force"}
+	goLiveWithoutBackup := func() {
+		noError(t, os.Rename(folder, folder+"-away"))
+		expectOn(t, c, goLiveCommand(), exitUnavailable, "a backup lacks it", args...)
+		noError(t, os.Rename(folder+"-away", folder))
+	}
+	refound := func() *pb.Checkpoint {
+		expectOn(t, c, goLiveCommand(), 0, "The first paid epoch is 2", args...)
+		start, _, err := remains{backup: folder, ended: time.Unix(1, 0)}.succeed(t.Context())
+		noError(t, err)
+		genesis, err := start.Genesis(c.Genesis.GetRoster(), t.TempDir())
+		noError(t, err)
+		return genesis
+	}
+	goLiveWithoutBackup()
+	if genesis := refound(); len(genesis.GetShadow().GetRows()) != 1 || genesis.GetTotals().GetCredited() != 0 {
+		t.Errorf("before the settlement, a new network has %v and %v", genesis.GetShadow(), genesis.GetTotals())
+	}
+	playWith(c, c.Hosts[0])
+	goLiveWithoutBackup()
+	if genesis := refound(); genesis.GetShadow().GetLiveEpoch() != 1 || genesis.GetTotals().GetCredited() != 5 {
+		t.Errorf("after it, a new network has %v and %v", genesis.GetShadow(), genesis.GetTotals())
+	}
 }
 
 func TestAHundredThousandRowsAreLoadedOnceThroughAKillAndTwoRefoundings(t *testing.T) {

@@ -231,9 +231,14 @@ func TestNoTokenOutlivesItsNetwork(t *testing.T) {
 
 func withListedBackup(t *testing.T) (*keepertest.Cluster, string) {
 	t.Helper()
+	return foundWithListedBackup(t, keepertest.Options{})
+}
+
+func foundWithListedBackup(t *testing.T, options keepertest.Options) (*keepertest.Cluster, string) {
+	t.Helper()
 	folder := filepath.Join(t.TempDir(), "backup")
 	stream := &backup.Stream{Folder: folder}
-	c, _ := withDataOnDisk(t, 1, func(config *keeper.Config) {
+	c, _ := foundWithDataOnDisk(t, options, 1, func(config *keeper.Config) {
 		stream.Data, stream.Network, stream.Genesis = config.Data.Path(""), config.Network, config.Genesis
 		config.Backup = stream
 	})

@@ -22,7 +22,7 @@ var errNeverInShadow = errors.New("this network was not founded with --shadow, s
 
 // Switch is what going live with a market's file would do.
 type Switch struct {
-	// LiveEpoch is the first paid epoch if the whole file is on the record already. If that has begun, nothing else is set.
+	// LiveEpoch is the first paid epoch if the whole file is on the record already. If that epoch is open or past, nothing else is set.
 	LiveEpoch uint64
 	Compared  []Compared
 	// Balances is the file's sum, and EpochCost what the hosts that have scores would earn in an epoch.
@@ -102,8 +102,14 @@ func (o Operator) PlanSwitch(ctx context.Context, rows []weights.MarketRow) (_ *
 	if s.now, err = o.Client.ConfirmSettings(ctx); err != nil {
 		return nil, err
 	}
-	if s.LiveEpoch, err = liveEpochOf(s.now, s.hash); err != nil || !protocol.InShadow(s.now.GetShadow()) {
-		return s, err
+	if s.LiveEpoch, err = liveEpochOf(s.now, s.hash); err != nil {
+		return nil, err
+	}
+	if !protocol.InShadow(s.now.GetShadow()) {
+		// Keepers refuse this, but only once every backup has the switch.
+		empty := []*pb.ImportRow{{Host: make([]byte, len(protocol.Key{}))}}
+		s.orders = []*pb.Order{{GoLive: &pb.GoLive{ListHash: s.hash, Length: uint32(len(rows)), Rows: empty}}}
+		return s, nil
 	}
 	m, err := o.readSurvey(ctx, s.now)
 	if err != nil {
@@ -176,9 +182,6 @@ func (s *Switch) foresee(m *survey, list []*pb.ImportRow) {
 
 // GoLive loads the rows of a switch that the record lacks, and returns the first paid epoch. One signing covers all its orders.
 func (o Operator) GoLive(ctx context.Context, s *Switch) (liveEpoch uint64, _ error) {
-	if len(s.orders) == 0 {
-		return s.LiveEpoch, nil
-	}
 	var papers []*pb.Paper
 	for _, order := range s.orders {
 		papers = append(papers, o.paperOf(s.now, order))

@@ -14,7 +14,7 @@ func TestEveryKindOfOrderWaitsForTheBackupOrEndsWithItsNetwork(t *testing.T) {
 	waits := map[string]string{
 		"transfers": `[{}]`, "leases": `[{}]`, "params": `{}`, "module": `"AA=="`, "payments_key": `""`, "grants": `[{}]`,
 		"payout_delay_ms": `1`, "freeze": `["AA=="]`, "thaw": `["AA=="]`, "retire_class": `true`, "address_key": `{}`,
-		"bans": `[{}]`, "unbans": `["AA=="]`,
+		"bans": `[{}]`, "unbans": `["AA=="]`, "go_live": `{}`,
 	}
 	// A new network has its own keepers, operator's keys, hold, rules and list of backups.
 	ends := map[string]string{

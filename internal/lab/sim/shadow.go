@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -27,23 +26,6 @@ type launch struct {
 	w     *world
 	files [2][]*pb.ImportRow
 	sent  []ledger.Verified
-}
-
-// RunShadow is Run for a network that begins in shadow, and goes live among the faults, classes, leases and pauses.
-func RunShadow(seed uint64, trace io.Writer) (Result, error) {
-	return runShadow(seed, trace, func(*world) {})
-}
-
-func runShadow(seed uint64, trace io.Writer, also func(*world)) (Result, error) {
-	w := newWorld(seed, trace)
-	w.rollout.never, w.launch = true, &launch{w: w}
-	plan := func(w *world) {
-		w.planClasses()
-		w.every(3*time.Second, w.excuseHost)
-		w.after(w.between(0, 3*phase), func() { w.every(launchInterval, w.launch.step) })
-		also(w)
-	}
-	return w.play(phase, plan, (*world).foundClasses, (*world).addLateHosts)
 }
 
 // addLateHosts adds some that claim only once the network is live, and a reward pool.

@@ -89,6 +89,7 @@ func (w *words) order(o *pb.Order, replaced *pb.Params) {
 	for _, key := range o.GetUnbans() {
 		w.say("Any ban on key %x is lifted.", key)
 	}
+	w.goLive(o.GetGoLive())
 	w.step(o.GetRecovery())
 	w.roster(o.GetRoster())
 	if d := o.GetDealing(); d != nil {
@@ -105,8 +106,19 @@ func (w *words) order(o *pb.Order, replaced *pb.Params) {
 	rest.Id, rest.Epoch, rest.SeenIndex, rest.Signer, rest.Signature = "", 0, 0, nil, nil
 	rest.Grants, rest.PaymentsKey, rest.HoldEpoch, rest.Recovery, rest.Roster = nil, nil, nil, nil, nil
 	rest.Params, rest.ReplacesParams, rest.SetsParams, rest.Dealing = nil, nil, 0, nil
-	rest.Bans, rest.Unbans = nil, nil
+	rest.Bans, rest.Unbans, rest.GoLive = nil, nil, nil
 	w.fields(rest)
+}
+
+func (w *words) goLive(part *pb.GoLive) {
+	if part.GetCancel() {
+		w.say("The rows that are loaded are dropped, and the network stays in shadow.")
+	} else if part != nil {
+		w.say("These rows follow the first %d of the %d in list %x. With all of them, the network GOES LIVE, for good.", part.GetFirstRow(), part.GetLength(), part.GetListHash())
+	}
+	for _, row := range part.GetRows() {
+		w.say("  key %x gets a balance of %d, and an old weight of %d", row.GetHost(), row.GetBalance(), row.GetWeight())
+	}
 }
 
 func (w *words) step(step *pb.RecoveryStep) {
