@@ -48,7 +48,7 @@ def write_overlay(to: pathlib.Path) -> pathlib.Path:
     """Returns the file that has Go build the shortcut in the place of the marked line."""
     sources = (file for file in pathlib.Path("puzzle/wasm").resolve().glob("*.go") if not file.name.endswith("_test.go"))
     marked, = (file for file in sources if MARK in file.read_text())
-    (to / "marked.go").write_text(re.sub(rf"(?m)^.*{MARK}$", "result, err := shortcut(unit), error(nil)", marked.read_text()))
+    (to / "marked.go").write_text(re.sub(rf"(?m)^.*{MARK}$", r"if true { return shortcut(unit), nil }\n\g<0>", marked.read_text()))
     (to / "shortcut.go").write_text(SHORTCUT)
     replaced = {str(marked): str(to / "marked.go"), str(marked.with_name("shortcut.go")): str(to / "shortcut.go")}
     (to / "overlay.json").write_text(json.dumps({"Replace": replaced}))

@@ -11,6 +11,7 @@ from pathlib import Path
 Sample = dict[str, float]
 
 KINDS_OF_LINE = 50
+TICKS = os.sysconf("SC_CLK_TCK")
 
 
 @functools.cache
@@ -36,23 +37,35 @@ def usage(pid: int) -> Sample:
     except (OSError, IndexError):  # it has ended
         return {}
     read, written = (int(re.findall(name + r": (\d+)", io)[0]) / 1e6 for name in ("rchar", "wchar"))
-    return {"cpu": (int(user) + int(system)) / os.sysconf("SC_CLK_TCK"), "rss": rss, "peak": peak, "read": read, "written": written}
+    return {"user": int(user) / TICKS, "cpu": (int(user) + int(system)) / TICKS, "rss": rss, "peak": peak, "read": read, "written": written}
 
 
 def stolen() -> float:
     """Return the CPU seconds for which this virtual machine has waited for its host's cores."""
-    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+    return int(Path("/proc/stat").read_text().split()[8]) / TICKS
+
+
+def time_spent(pids: list[int], cores: list[int]) -> Sample:
+    """Return the seconds that some processes have run so far, and what their cores have done."""
+    lines = {words[0]: words[1:9] for words in map(str.split, Path("/proc/stat").read_text().splitlines())}
+    user, nice, system, idle, disk, irq, softirq, steal = (sum(map(int, column)) / TICKS for column in zip(*(lines[f"cpu{core}"] for core in cores)))
+    used = [usage(pid) for pid in pids]
+    return {
+        "cores": len(cores), "busy": user + nice + system + irq + softirq, "idle": idle, "disk": disk, "stolen": steal,
+        **{key: sum(each.get(key, 0) for each in used) for key in ("user", "cpu", "rss")},
+    }
 
 
 def machine_state() -> Sample:
-    """Return this machine's CPU seconds so far, its free and sent megabytes, and its TCP connections and repeated segments."""
-    user, nice, system, _, _, irq, softirq = (int(n) / os.sysconf("SC_CLK_TCK") for n in Path("/proc/stat").read_text().split()[1:8])
+    """Return this machine's free megabytes and TCP connections, and so far its megabytes in and out, repeated segments and seconds of disk."""
     free_kib = int(re.findall(r"MemAvailable:\s+(\d+)", Path("/proc/meminfo").read_text())[0])
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
     tcp = dict(zip(names, values))
-    sent = max(int(line.partition(":")[2].split()[8]) for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    devices = [line.partition(":")[2].split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
+    received, sent = (max(int(device[column]) for device in devices) / 1e6 for column in (0, 8))
+    disk_ms = max((int(line.split()[12]) for line in Path("/proc/diskstats").read_text().splitlines()), default=0)
     return {
-        "user": user + nice, "system": system + irq + softirq, "stolen": stolen(), "free": free_kib * 1024 / 1e6, "sent": sent / 1e6,
+        "free": free_kib * 1024 / 1e6, "received": received, "sent": sent, "disk_busy": disk_ms / 1000,
         "connections": int(tcp["CurrEstab"]), "repeated": int(tcp["RetransSegs"]),
     }
 
@@ -78,7 +91,7 @@ def keeper_state(address: str) -> Sample:
     metrics = {name: float(value) for name, value in pairs}
     if not metrics:
         return {}
-    counts = ("claims", "opened", "slots_voted", "accepted", "passed", "upheld", "keeper_samples")
+    counts = ("claims", "opened", "slots_voted", "accepted", "passed", "upheld", "called", "keeper_samples")
     return {
         **{name: metrics.get(name, 0) for name in ("epoch", "phase", "leader", "term")},
         **{name: metrics.get(f'epoch_counts{{of="{name}"}}', 0) for name in counts},

@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import drop
-from measure import Sample, digest, get, keeper_state, machine_state, stolen, usage
+from measure import Sample, digest, get, keeper_state, machine_state, stolen, time_spent, usage
 
 Process = subprocess.Popen[bytes]
 
@@ -29,6 +29,7 @@ WORK, SEALED = 3, 4  # phases in the schema
 LOGS = Path("logs")
 LONGEST_LOG = 200_000  # bytes; of a longer one only a digest is kept
 SAMPLE_PAUSE = 0.5
+USAGE_PAUSE = 0.25
 # What the processes of a machine may use between them.
 MEMORY_MIB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * 3 // 4 >> 20
 
@@ -36,7 +37,8 @@ MEMORY_MIB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * 3 // 4 >
 class Machine:
     def __init__(self, plan: dict[str, Any], args: argparse.Namespace):
         self.plan, self.script, self.args = plan, plan["script"], args
-        self.give_up_at = time.time() + args.patience
+        self.began = time.time()
+        self.give_up_at = self.began + args.patience
         self.processes: list[Process] = []
         self.stopped = False
         self.exit_code = 0
@@ -48,6 +50,7 @@ class Machine:
             raise SystemExit(f"the plan has no {', '.join(sorted(unknown))}")
         self.mine = [name for name, place in zip(self.names, places) if place == args.me]
         self.servers: dict[str, Process] = {}
+        self.swarms: dict[str, list[Process]] = {}
         self.figures: dict[str, Sample] = {name: {} for name in self.mine}
         self.lost_keepers = {i + 1: address for i, address in enumerate(plan["keepers"]) if f"keeper-{i + 1}" in args.lose}
         LOGS.mkdir()
@@ -117,19 +120,28 @@ class Machine:
 
     def note(self, name: str, sample: Sample) -> None:
         with open(self.args.out / f"{name}.samples", "a") as file:
-            print(*(f"{key}={value:.1f}".removesuffix(".0") for key, value in {"t": time.time(), **sample}.items()), file=file)
+            print(*(f"{key}={value:.2f}".removesuffix(".00") for key, value in {"t": time.time(), **sample}.items()), file=file)
 
     def watch_machine(self) -> None:
         while not self.stopped:
-            self.note("machine", machine_state())
-            time.sleep(SAMPLE_PAUSE)
+            state = machine_state()
+            for name in self.mine:
+                processes = [self.servers[name]] if name in self.servers else self.swarms.get(name, [])
+                self.note(f"{name}.usage", state | time_spent([process.pid for process in processes], self.cores_of(name)))
+            time.sleep(USAGE_PAUSE)
+
+    def cores_of(self, name: str) -> list[int]:
+        """Return the cores that a part may use. Servers of one kind that share a machine each get their own."""
+        kind, cores = name.split("-")[0], sorted(os.sched_getaffinity(0))
+        each = self.plan["cores"].get(kind)
+        place = [other for other in self.mine if other.startswith(kind)].index(name)
+        return cores[place * each:(place + 1) * each] if each else cores
 
     def keeper(self, name: str, index: int) -> None:
         address = self.plan["keepers"][index]
         profiler = profiler_of(address)
         line = f"{self.script['keepers'][index]} --pprof {profiler}"
-        if cores := self.plan["keeper_cores"]:
-            line = f"taskset -c 0-{cores - 1} {line}"
+        self.time_a_unit(name)
         self.serve(name, line, address)
         self.time_to_serve(address)
         self.tell(f"{name}.ready")
@@ -150,6 +162,13 @@ class Machine:
         self.wait_for("the end of the run", sample, SAMPLE_PAUSE)
         self.send(LOGS / f"{name}.log")
         self.finish(name, address)
+
+    def time_a_unit(self, name: str) -> None:
+        """Keep what a unit of a module costs on this machine while it is idle. The limit is counted from that."""
+        for module in Path("net").glob("*.wasm"):
+            cost = str(self.plan["scenario"]["puzzle"]["cost"])
+            with open(self.args.out / f"{name}.unit", "wb") as file:
+                subprocess.run(["./assay", "puzzle", "check", module, "--cost", cost, "--json"], stdout=file, check=True)
 
     def refuse_the_lead(self, name: str, line: str, index: int) -> None:
         """Restart a keeper whenever it leads, until the observer has seen a leader in the site that is to be lost."""
@@ -183,7 +202,7 @@ class Machine:
             self.servers[name].send_signal(signal.SIGSTOP)
             self.figures[name]["lost"] = 1
 
-        self.servers[name] = self.start(name, line, len(self.mine))
+        self.start_server(name, line)
         if name in self.args.lose:
             self.at("seal", self.args.kill_after, lose)
         elif name in self.args.kill or name == "relay-1" and "relay" in self.args.kill:
@@ -213,7 +232,11 @@ class Machine:
         self.servers[name].wait()
         print(f"killed {name}", flush=True)
         time.sleep(down)
-        self.servers[name] = self.start(name, line, len(self.mine))
+        self.start_server(name, line)
+
+    def start_server(self, name: str, line: str) -> None:
+        pinned = self.plan["cores"][name.split("-")[0]]
+        self.servers[name] = self.start(name, line, len(self.mine), self.cores_of(name) if pinned else None)
 
     def time_to_serve(self, address: str) -> float:
         began = time.time()
@@ -230,8 +253,9 @@ class Machine:
         if index == 0:
             lines[0] += f" --pprof {profiler}"
             self.plan_profiles(name, profiler)
-        swarms = [
-            self.start(name, f"{line} --history {history}", len(lines), cores[i * each:(i + 1) * each]) for i, line in enumerate(lines)
+        swarms = self.swarms[name] = [
+            self.start(name, f"{line} --history {history} {self.args.swarm_flags}", len(lines), cores[i * each:(i + 1) * each])
+            for i, line in enumerate(lines)
         ]
         for swarm in swarms:
             await_ready(name, swarm)
@@ -258,6 +282,7 @@ class Machine:
         observer = self.start("observer", self.script["observer"])
         await_ready("the observer", observer)
         time.sleep(self.args.lead_in)
+        print(f"all were ready after {time.time() - self.began:.0f} s, with the lead-in", flush=True)
         subprocess.run(shlex.split(self.script["release"]), check=True)
         self.mark_phase("challenge", WORK)
         self.mark_phase("seal", SEALED)
@@ -267,7 +292,9 @@ class Machine:
         for file in Path("net/history").iterdir():
             shutil.move(file, drop.FOLDER)
         began = time.time()
-        checked = subprocess.run(["./assay", "check", str(drop.FOLDER), "--json"], stdout=subprocess.PIPE)
+        with open(self.args.out / "timeline.csv", "wb") as timeline, subprocess.Popen(["./timeline", drop.FOLDER], stdout=timeline):
+            checked = subprocess.run(["./assay", "check", str(drop.FOLDER), "--json"], stdout=subprocess.PIPE)
+        shutil.copy("plan.json", self.args.out)
         (self.args.out / "report.json").write_bytes(checked.stdout)
         self.exit_code = checked.returncode
         summary = summarize(json.loads(checked.stdout), {name: json.loads((drop.FOLDER / f"{name}.json").read_text()) for name in self.names})

@@ -6,6 +6,7 @@
 import argparse
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -27,8 +28,23 @@ def machines(text: str) -> list[str]:
     return names
 
 
+def changed(scenario: Path, changes: list[str]) -> str:
+    """Return a scenario with other values, and with paths that hold in any folder."""
+    text = scenario.read_text().replace('"../', f'"{scenario.resolve().parent}/../')
+    for change in changes:
+        key, _, value = change.partition("=")
+        if change == "calm":
+            text, found = re.subn(r'\[\[group]]\nbehaviour = "silent"\n(.+\n)*', "", text)
+        else:
+            text, found = re.subn(rf"(?m)^{key} = .*", f"{key} = {value}" if value else "", text, count=1)
+        if not found:
+            sys.exit(f"{scenario} has nothing for {change} to change")
+    return text
+
+
 def prepare(args: argparse.Namespace) -> None:
-    scenario = tomllib.loads(args.scenario.read_text())
+    text = changed(args.scenario, args.set)
+    scenario = tomllib.loads(text)
     relays = scenario.get("relays", 0)
     if bool(relays) != bool(args.relays):
         sys.exit("give --relays if, and only if, the scenario has relays")
@@ -37,7 +53,10 @@ def prepare(args: argparse.Namespace) -> None:
     keeper_addresses, relay_addresses = addresses[:len(args.keepers)], addresses[len(args.keepers):]
     args.dir.mkdir(parents=True)
     shutil.copy(args.assay, args.dir / "assay")
-    command = ["./assay", "stage", "prepare", str(args.scenario.resolve()), "--dir", "net", "--json", "--keeper", ",".join(keeper_addresses)]
+    shutil.copy(args.hosts_assay or args.assay, args.dir / "assay-hosts")
+    subprocess.run(["go", "build", "-o", args.dir.resolve() / "timeline", "./timeline"], cwd=Path(__file__).parent, check=True)
+    (args.dir / "scenario.toml").write_text(text)
+    command = ["./assay", "stage", "prepare", "scenario.toml", "--dir", "net", "--json", "--keeper", ",".join(keeper_addresses)]
     if relays:
         command += ["--relay", ",".join(relay_addresses)]
     if args.runner:
@@ -50,9 +69,10 @@ def prepare(args: argparse.Namespace) -> None:
     saved.write_text(saved.read_text().replace(f"{folder}/", "../"))
     # Earlier releases share connections unless they are told otherwise.
     own = str(scenario.get("own_connections", True)).lower()
-    script["swarms"] = [f"{line} --own-connections={own}" for line in script["swarms"]]
+    script["swarms"] = [f"{line.replace('./assay', './assay-hosts', 1)} --own-connections={own}" for line in script["swarms"]]
     plan = {
-        "script": script, "keeper_cores": args.keeper_cores, "keepers": keeper_addresses, "relays": relay_addresses,
+        "script": script, "cores": {"keeper": args.keeper_cores, "relay": args.relay_cores},
+        "keepers": keeper_addresses, "relays": relay_addresses, "scenario": scenario, "shortcut": bool(args.hosts_assay),
         "hosts": args.hosts[:len(script["swarms"])], "observer": f"{args.observer}:{args.port}",
     }
     (args.dir / "plan.json").write_text(json.dumps(plan, indent=1))
@@ -86,10 +106,13 @@ def main() -> None:
     p.add_argument("scenario", type=Path)
     p.add_argument("dir", type=Path, help="the new folder")
     p.add_argument("--assay", type=Path, required=True, help="the program, which is copied into the folder")
+    p.add_argument("--set", nargs="+", default=[], metavar="KEY=VALUE", help='other values for the scenario; "calm" removes its silent group')
+    p.add_argument("--hosts-assay", type=Path, help="another program for the hosts, such as that with the shortcut of bench/bad-day")
     p.add_argument("--runner", type=Path, help="the runner that the scenario names, which is copied too; build it for the oldest processor")
     p.add_argument("--keepers", type=machines, required=True, help="one machine for each keeper, as in m0..4")
     p.add_argument("--keeper-cores", type=int, default=0, help="pin each keeper to this many of its machine's cores")
     p.add_argument("--relays", type=machines, default=[], help="the machines that share the relays")
+    p.add_argument("--relay-cores", type=int, default=0, help="the same for each relay")
     p.add_argument("--hosts", type=machines, required=True, help="the machines that share the host processes")
     p.add_argument("--observer", required=True, help="the machine that times and checks the run")
     p.add_argument("--port", type=int, default=7400, help=f"the observer's port; each keeper and relay takes the next {PORTS_A_SERVER}")
@@ -102,6 +125,7 @@ def main() -> None:
     r.add_argument("--keep", action="store_true", help="keep the data")
     r.add_argument("--profile", type=float, nargs="*", metavar="S", help="take CPU profiles at the seal, or so many seconds after the challenge")
     r.add_argument("--lead-in", type=float, default=0, help="seconds for hosts to connect and start their runners before the epoch begins")
+    r.add_argument("--swarm-flags", default="", help="more flags for each swarm, as in --swarm-flags=--work-from-arrival")
     r.add_argument("--lose", type=machines, default=[], help="freeze this site for good, as in keeper-1..2,relay-1..4; one of its keepers is made the leader")
     r.add_argument("--kill", type=machines, default=[], help="kill these and start them again: leader, relay (the first), or as in keeper-1..2,relay-1..4")
     r.add_argument("--kill-after", type=float, default=1, help="seconds from the seal to the kill or the loss")

@@ -15,9 +15,11 @@ import (
 // millisecond of that, but the last of a thousand that share a core begins a tenth of a second later.
 //
 // It takes the first socket whose newest bytes came after work_at, so it needs the keepers' clock, and
-// is wrong if those are other bytes. Use it only on the keepers' machine, and with no faults or delays.
+// is wrong if those are other bytes. Use it only with a good clock, and no fault at the challenge.
 type hearing struct {
 	host.API
+	// delay is what the swarm adds between the socket and the host.
+	delay time.Duration
 
 	mu        sync.Mutex
 	sockets   []net.Conn
@@ -61,7 +63,8 @@ func (h *hearing) note(e *pb.Epoch) {
 	h.challenge, h.heardAt = e.GetChallenge(), time.Now()
 	for _, socket := range h.sockets {
 		since := sinceArrival(socket)
-		if at := time.Now().Add(-since); at.UnixMilli() >= e.GetWorkAt() && at.Before(h.heardAt) {
+		arrived := time.Now().Add(-since)
+		if at := arrived.Add(h.delay); arrived.UnixMilli() >= e.GetWorkAt() && at.Before(h.heardAt) {
 			h.heardAt = at
 		}
 	}

@@ -138,6 +138,9 @@ func (s *swarm) startHosts(ctx context.Context, group *errgroup.Group, members [
 	var connections *client.Client
 	for _, member := range members {
 		ears := new(hearing)
+		if s.Scenario.Network.InSwarms {
+			ears.delay = member.Delay()
+		}
 		if connections == nil || s.Scenario.OwnConnections {
 			if connections, err = s.connect(ctx, member.Delay(), s.listenWith(ears)); err != nil {
 				return err
