@@ -72,7 +72,7 @@ func (p *classPlanner) takeAhead(view *ledger.View, now Moment, crew *Crew) *Job
 		if c.ahead == nil {
 			c.ahead = new(ahead)
 		}
-		own, _ := p.share(view, now.Live, e.nextAhead, cover, 0)
+		own, _ := p.share(view, now.Live, e.nextAhead, cover, vote.All(), 0)
 		samples := lowest(own.Without(c.ahead.begun), room)
 		c.ahead.begun = c.ahead.begun.Union(samples)
 		tasks = append(tasks, task{claim: e.nextAhead, samples: samples})

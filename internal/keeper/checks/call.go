@@ -79,8 +79,8 @@ func (p *classPlanner) noteGap(view *ledger.View, now Moment, index uint32, cove
 		return
 	}
 	listed := cover.Uncovered.Without(p.epoch.spot)
-	share, _ := p.share(view, now.Live, index, cover, 0)
-	own := listed.Within(share).Within(cover.Wanted).Without(c.running).Without(c.ahead.computed())
+	share, _ := p.share(view, now.Live, index, cover, listed, 0)
+	own := share.Within(cover.Wanted).Without(c.running).Without(c.ahead.computed())
 	if !own.Empty() {
 		p.epoch.calls.gaps = append(p.epoch.calls.gaps, gap{index, uint8(listed.Len()), uint8(own.Len()), uint8(cover.Invalid), queued})
 	}

@@ -77,6 +77,8 @@ type epoch struct {
 	pending []uint32
 	// queue holds what that survey found to do, most urgent first.
 	queue []task
+	// survey is the next one, which may be under way.
+	survey survey
 	// errands has the jobs that checkers have been given, oldest first.
 	errands []*errand
 
@@ -136,13 +138,13 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew) (job *Job
 	if e.idleAt == view.Index() {
 		return nil, 0
 	}
-	if now.Now >= e.nextSurvey {
-		p.survey(view, now)
-		p.callSecondCommittees(view, now)
-		claims := time.Duration(len(e.pending))
-		// With much in the queue, nothing that a survey finds could begin soon.
-		backlog := time.Duration(len(e.queue)) * e.usualSampleTime() / time.Duration(e.workers)
-		e.nextSurvey = now.Now + leastSurveyGap + min(max(Slack(now.Now-e.seedSeen+backlog), claims*leastGapAClaim), claims*mostGapAClaim)
+	for now.Now >= e.nextSurvey {
+		if p.surveySome(view, now) {
+			p.callSecondCommittees(view, now)
+			e.nextSurvey = now.Now + e.surveyGap(now.Now)
+		} else if job := p.takeJob(view, now.Now, crew); job != nil {
+			return job, leastSurveyGap
+		}
 	}
 	job = p.takeFinding(view)
 	if job == nil {
@@ -155,6 +157,13 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew) (job *Job
 		job = p.takeAhead(view, now, crew)
 	}
 	return job, e.nextSurvey - now.Now
+}
+
+func (e *epoch) surveyGap(now time.Duration) time.Duration {
+	claims := time.Duration(len(e.pending))
+	// With much in the queue, nothing that a survey finds could begin soon.
+	backlog := time.Duration(len(e.queue)) * e.usualSampleTime() / time.Duration(e.workers)
+	return leastSurveyGap + min(max(Slack(now-e.seedSeen+backlog), claims*leastGapAClaim), claims*mostGapAClaim)
 }
 
 // seedTime returns the latest time at which the seed can have come. A keeper that has restarted sees it long after.

@@ -74,7 +74,7 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew)
 			break
 		}
 		c, cover := &e.claims[head.claim], view.Cover(head.claim, p.config.Keeper)
-		head.samples = c.worthRunning(head.samples, cover, now)
+		head.samples = c.worthRunning(head.samples, cover, now).Without(c.running)
 		taken := *head
 		taken.disputed, taken.spoken = cover.Disputed, cover.Disputed.Without(cover.Awaited)
 		taken.foreseen = e.foreseen(view, taken)

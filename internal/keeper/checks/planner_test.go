@@ -367,3 +367,24 @@ func TestKeepersThatNeedLessTimeThanTheFirstRoundTookCallNobody(t *testing.T) {
 		t.Errorf("it took %v: {%v}", w.now, w.counts())
 	}
 }
+
+func TestASurveyOfManyClaimsHandsOutJobsAsItGoes(t *testing.T) {
+	testmode.Full(t)
+	const hosts = 3 * claimsASlice
+	w := newWorld(t, 2, equalWeights(hosts), 0)
+	w.sampleTime = ms
+	w.open(w.Hosts)
+	w.vote(w.Hosts, protocol.FirstRound, 10*ms, 100*ms)
+	midway := 0
+	for w.counts().GetAccepted() < hosts && w.now < 5*time.Second {
+		jobs := len(w.jobs)
+		w.step()
+		if len(w.jobs) > jobs && w.keepers[0].classes[0].epoch.survey.looked > 0 {
+			midway++
+		}
+	}
+	w.wantNoSampleTwice()
+	if midway == 0 || w.counts().GetAccepted() != hosts {
+		t.Errorf("%d jobs began during a survey: {%v}", midway, w.counts())
+	}
+}

@@ -12,9 +12,9 @@ import (
 // takeover is how long samples are left to each keeper that is ranked ahead for them.
 const takeover = time.Second
 
-// share returns the samples of a claim that are this keeper's to run at once, and those that others have left for too long.
+// share returns those of some samples of a claim that are this keeper's to run at once, and those that others have left for too long.
 // Its own are its stripe, and with one more keeper a part of the stripes of those that are down.
-func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cover court.Cover, waited time.Duration) (own, overdue vote.Samples) {
+func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cover court.Cover, of vote.Samples, waited time.Duration) (own, overdue vote.Samples) {
 	take := func(samples vote.Samples, rank int) {
 		if rank == 0 {
 			own = own.Union(samples)
@@ -23,17 +23,18 @@ func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cov
 		}
 	}
 	if !cover.Disputed.Empty() {
-		take(cover.Awaited, p.rank(view, live, index, 0, func(other uint64) bool { return !view.Cover(index, other).Awaited.Empty() }))
+		take(cover.Awaited.Within(of), p.rank(view, live, index, 0, func(other uint64) bool { return !view.Cover(index, other).Awaited.Empty() }))
 		return own, overdue
 	}
 	keepers := view.Roster().GetKeepers()
 	for place, k := range keepers {
-		stripe, owner := vote.Stripe(index, place, len(keepers)), k.GetId()
+		stripe, owner := vote.Stripe(index, place, len(keepers)).Within(of), k.GetId()
 		// The first two stand in for the owner together.
 		standIn := func() int {
 			return max(p.rank(view, live, index, owner, func(other uint64) bool { return other != owner })-1, 0)
 		}
 		switch {
+		case stripe.Empty():
 		case owner == p.config.Keeper:
 			take(stripe, 0)
 		case !slices.Contains(live, owner):

@@ -35,38 +35,71 @@ type task struct {
 	disputed, spoken, foreseen vote.Samples
 }
 
-// survey looks at each claim that is not final, and queues the samples that are due, cheapest claim first.
-func (p *classPlanner) survey(view *ledger.View, now Moment) {
-	e := p.epoch
-	e.queue, e.idleAt, e.unprepared = e.queue[:0], view.Index(), 0
-	e.calls.gaps, e.calls.voting = e.calls.gaps[:0], 0
-	e.pending = slices.DeleteFunc(e.pending, func(index uint32) bool {
+// claimsASlice is how many claims a survey looks at before it lets a free worker have a job. A look takes about half a
+// microsecond, and one at all of 100,000 left a fifth of the workers' time idle. journal/where-the-time-goes.md has the figures.
+const claimsASlice = 512
+
+// survey looks at each claim that is not final, a slice at a time. Until it ends, jobs come from the queue of the last one.
+type survey struct {
+	// looked counts the pending claims that it has passed, and kept those of them that are not final. They are moved to the front.
+	looked, kept int
+	// found has the tasks of each kind. They come almost in order, which makes sorting them cheap.
+	found [takenOver + 1][]task
+	// idleAt and unprepared become the epoch's.
+	idleAt     uint64
+	unprepared int
+}
+
+// surveySome looks at the next slice. After the last, it queues the samples that are due, cheapest claim first, and reports true.
+func (p *classPlanner) surveySome(view *ledger.View, now Moment) (ended bool) {
+	e, s := p.epoch, &p.epoch.survey
+	if s.looked == 0 {
+		s.idleAt, s.unprepared = view.Index(), 0
+		e.calls.gaps, e.calls.voting = e.calls.gaps[:0], 0
+	}
+	slice := e.pending[s.looked:min(s.looked+claimsASlice, len(e.pending))]
+	for _, index := range slice {
 		final := p.look(view, now, index)
-		switch {
-		case final:
+		if final {
 			e.lastProgress = e.listened
 			e.noteFinding(view, index)
-		case e.claims[index].opened:
-			e.idleAt = 0
-			if w := &e.claims[index].waiting; w.votes < committee.Slots && !e.quietForLong(w) {
+			continue
+		}
+		e.pending[s.kept] = index
+		s.kept++
+		if w := &e.claims[index].waiting; w.opened {
+			s.idleAt = 0
+			if w.votes < committee.Slots && !e.quietForLong(w) {
 				e.calls.voting++
 			}
-		case index >= e.nextAhead:
-			e.unprepared++
+		} else if index >= e.nextAhead {
+			s.unprepared++
 		}
-		return final
-	})
+	}
+	s.looked += len(slice)
+	if s.looked < len(e.pending) {
+		return false
+	}
+	e.endSurvey(view)
+	return true
+}
+
+func (e *epoch) endSurvey(view *ledger.View) {
+	s := &e.survey
+	e.pending, e.idleAt, e.unprepared = e.pending[:s.kept], s.idleAt, s.unprepared
+	s.looked, s.kept = 0, 0
 	if e.mustWorkAhead(view) {
 		e.idleAt = 0
 	}
 	e.allowance = e.samplesToSpare(view.Summary().GetCounts()) / max(len(e.pending), 1)
-	slices.SortFunc(e.queue, func(a, b task) int {
-		byCost := cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.claim, b.claim))
-		if a.kind == takenOver && b.kind == takenOver {
-			return -byCost // their own keepers work from the other end
+	e.queue = e.queue[:0]
+	for kind, tasks := range s.found {
+		slices.SortFunc(tasks, func(a, b task) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.claim, b.claim)) })
+		if kind == takenOver {
+			slices.Reverse(tasks) // their own keepers work from the other end
 		}
-		return cmp.Or(cmp.Compare(a.kind, b.kind), byCost)
-	})
+		e.queue, s.found[kind] = append(e.queue, tasks...), tasks[:0]
+	}
 }
 
 // samplesToSpare returns the class's part of the samples that keepers may still run early.
@@ -122,20 +155,20 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	if samples.Empty() {
 		return
 	}
-	own, overdue := p.share(view, now.Live, index, cover, now.Now-c.dueSince)
+	own, overdue := p.share(view, now.Live, index, cover, samples, now.Now-c.dueSince)
 	t := task{claim: index, kind: newcomer, due: uint8(due.Len())}
 	if isKnown {
 		t.kind = knownHost
 	}
-	t.samples = samples.Within(own).Without(c.reach)
+	t.samples = own.Without(c.reach)
 	e.enqueue(t)
-	e.enqueue(task{claim: index, kind: called, due: t.due, samples: samples.Within(own).Within(c.reach)})
-	e.enqueue(task{claim: index, kind: takenOver, due: t.due, samples: samples.Within(overdue)})
+	e.enqueue(task{claim: index, kind: called, due: t.due, samples: own.Within(c.reach)})
+	e.enqueue(task{claim: index, kind: takenOver, due: t.due, samples: overdue})
 }
 
 func (e *epoch) enqueue(t task) {
 	if !t.samples.Empty() {
-		e.queue = append(e.queue, t)
+		e.survey.found[t.kind] = append(e.survey.found[t.kind], t)
 	}
 }
 
