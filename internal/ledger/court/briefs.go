@@ -61,6 +61,7 @@ func (s *Sitting) Need(claim, round uint32) Need {
 func (s *Sitting) Briefs(r *pb.GetBriefsRequest, row int32) *pb.GetBriefsResponse {
 	hasVoted := s.hasVoted(row, r.GetRound())
 	answer := new(pb.GetBriefsResponse)
+	s.fetchForBriefs(r.GetClaims())
 	for i, claim := range r.GetClaims() {
 		switch need := s.Need(claim, r.GetRound()); {
 		case need == NeedWait:

@@ -1,8 +1,10 @@
 package court
 
 import (
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/support/prefetch"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
@@ -11,6 +13,9 @@ import (
 // These functions ask for what will be needed next, so that the misses overlap. journal/counting.md has the gains.
 
 func (c *Court) fetchCast(b *Ballot) {
+	if b.round.Number == protocol.SecondRound {
+		c.fetchCalls(b)
+	}
 	if !b.plain {
 		return
 	}
@@ -19,25 +24,61 @@ func (c *Court) fetchCast(b *Ballot) {
 	}
 }
 
-// fetchForMarks takes a ballot of the first round. It asks for both ends of each slot's window, or for the place of its early tag.
+// fetchCalls takes a ballot of the second round.
+func (c *Court) fetchCalls(b *Ballot) {
+	c.fetchSecondCommittees(len(b.read), func(i int) uint32 { return b.read[i].claim() })
+}
+
+// fetchSecondCommittees asks for those of some claims. Each is three pointers away, so it takes each step for all before the next.
+func (c *Court) fetchSecondCommittees(claims int, claim func(i int) uint32) {
+	if len(c.statuses) == 0 {
+		return
+	}
+	for i := range claims {
+		prefetch.Of(&c.statuses[claim(i)])
+	}
+	for i := range claims {
+		prefetch.Whole(c.status(claim(i)))
+	}
+	for i := range claims {
+		if second := c.status(claim(i)).second; second != nil {
+			prefetch.Whole(second)
+		}
+	}
+}
+
+// fetchForSecondMarks is fetchForMarks for the second round.
+func (c *Court) fetchForSecondMarks(b *Ballot) {
+	const slotsASample = committee.SecondSlots / puzzle.Samples
+	for i, v := range b.read {
+		if b.fates[i] == pb.Fate_FATE_COUNTED && c.IsOpened(v.claim()) {
+			fetchWindow(c.dockets[v.claim()].outputs, uint(v.position())/slotsASample, vote.SecondWindow)
+		}
+	}
+}
+
+// fetchWindow asks for both ends of a slot's window.
+func fetchWindow(outputs *vote.Outputs, first, samples uint) {
+	// The test spares Go's own, which would read the first byte.
+	if outputs != nil {
+		prefetch.Of(&outputs[first%puzzle.Samples*puzzle.ShortSize])
+		prefetch.Of(&outputs[(first+samples-1)%puzzle.Samples*puzzle.ShortSize])
+	}
+}
+
+// fetchForMarks takes a ballot of the first round. It asks for each slot's window, or for the place of its early tag.
 func (c *Court) fetchForMarks(b *Ballot) {
-	const size, last = uint(len(vote.Outputs{})), (vote.Window - 1) * puzzle.ShortSize
 	for i, v := range b.read {
 		if b.fates[i] != pb.Fate_FATE_COUNTED {
 			continue
 		}
-		// The tests for nil spare Go's own, which would read the first byte.
 		sealed := &c.dockets[v.claim()]
-		if !c.IsOpened(v.claim()) {
-			if early := sealed.early.Load(); early != nil {
-				slot := b.place(i).Slot
-				prefetch.Of(&early.tags[slot])
-				prefetch.Of(&early.rows[slot])
-			}
-		} else if outputs := sealed.outputs; outputs != nil {
-			first := uint(v.position()) * puzzle.ShortSize
-			prefetch.Of(&outputs[first%size])
-			prefetch.Of(&outputs[(first+last)%size])
+		if c.IsOpened(v.claim()) {
+			fetchWindow(sealed.outputs, uint(v.position()), vote.Window)
+		} else if early := sealed.early.Load(); early != nil {
+			slot := b.place(i).Slot
+			prefetch.Of(&early.tags[slot])
+			prefetch.Of(&early.rows[slot])
 		}
 	}
 }
@@ -60,6 +101,18 @@ func (c *Court) FetchStatuses(claims []uint32) {
 	for _, claim := range claims {
 		prefetch.Whole(c.status(claim))
 	}
+	for _, claim := range claims {
+		if second := c.status(claim).second; second != nil {
+			prefetch.Whole(second)
+		}
+	}
+}
+
+func (c *Court) fetchForBriefs(claims []uint32) {
+	for _, claim := range claims {
+		prefetch.Of(&c.dockets[claim])
+	}
+	c.FetchStatuses(claims)
 }
 
 // ListOpening adds to a list what applying an opening reads, beside its claim's status.

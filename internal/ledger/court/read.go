@@ -76,8 +76,12 @@ func (s *Sitting) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 			b.plain = false
 		}
 	}
+	// What these ask for arrives while the briefs are hashed.
 	if first {
-		s.fetchForMarks(b) // it arrives while the briefs are hashed
+		s.fetchForMarks(b)
+	} else {
+		s.fetchCalls(b)
+		s.fetchForSecondMarks(b)
 	}
 	b.rightBriefs = (first || s.allCalled(b)) && s.restsOnRecord(b)
 	s.markAhead(b)
