@@ -3,6 +3,10 @@ import json
 import pathlib
 import re
 import subprocess
+from collections.abc import Iterable
+
+# A file, some text that it has once, and the text to build in its place.
+Edit = tuple[str, str, str]
 
 EXAMPLE = "examples/matmul"
 # The hosts' one changed line is the one with this mark, which the tests of planted bugs use too.
@@ -33,23 +37,27 @@ func shortcut(unit puzzle.Unit) (r Result) {
 """
 
 
-def build(to: pathlib.Path) -> None:
-    """Builds the checkout in the current folder into a new one."""
+def build(to: pathlib.Path, edits: Iterable[Edit] = ()) -> None:
+    """Builds the checkout in the current folder into a new one. The edits are for the hosts' program alone."""
     to.mkdir()
     source = pathlib.Path(__file__).resolve().with_name("shortcut.c")
     subprocess.run(["clang", "--target=wasm32", "-O3", "-msimd128", "-mbulk-memory", "-nostdlib", "-Wl,--no-entry,--export=unit,--strip-all",
                     "-I", EXAMPLE, "-o", to / "module.wasm", source], check=True)
     subprocess.run(["clang", "-O3", "-march=native", "-I", EXAMPLE, "-o", to / "runner", source, f"{EXAMPLE}/runner.c"], check=True)
     subprocess.run(["go", "build", "-o", to / "assay", "./cmd/assay"], check=True)
-    subprocess.run(["go", "build", "-overlay", write_overlay(to), "-o", to / "assay-hosts", "./cmd/assay"], check=True)
+    subprocess.run(["go", "build", "-overlay", write_overlay(to, edits), "-o", to / "assay-hosts", "./cmd/assay"], check=True)
 
 
-def write_overlay(to: pathlib.Path) -> pathlib.Path:
+def write_overlay(to: pathlib.Path, edits: Iterable[Edit]) -> pathlib.Path:
     """Returns the file that has Go build the shortcut in the place of the marked line."""
     sources = (file for file in pathlib.Path("puzzle/wasm").resolve().glob("*.go") if not file.name.endswith("_test.go"))
     marked, = (file for file in sources if MARK in file.read_text())
     (to / "marked.go").write_text(re.sub(rf"(?m)^.*{MARK}$", r"if true { return shortcut(unit), nil }\n\g<0>", marked.read_text()))
     (to / "shortcut.go").write_text(SHORTCUT)
     replaced = {str(marked): str(to / "marked.go"), str(marked.with_name("shortcut.go")): str(to / "shortcut.go")}
+    for number, (file, old, new) in enumerate(edits):
+        before, after = pathlib.Path(file).read_text().split(old)
+        (to / f"edited{number}.go").write_text(before + new + after)
+        replaced[str(pathlib.Path(file).resolve())] = str(to / f"edited{number}.go")
     (to / "overlay.json").write_text(json.dumps({"Replace": replaced}))
     return to / "overlay.json"

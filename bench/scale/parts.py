@@ -1,4 +1,4 @@
-"""The parts that a machine can play: keeper, relay, hosts and observer.
+"""The parts that a machine can play: keeper, checker, relay, hosts and observer.
 
 The observer's drop folder orders them. Each part leaves NAME.ready there, waits
 for the mark "observed", and then leaves its files and last of all NAME.json.
@@ -43,9 +43,9 @@ class Machine:
         self.stopped = False
         self.exit_code = 0
         self.stolen_before = stolen()
-        self.names = [f"{kind}-{i + 1}" for kind in ("keeper", "relay") for i in range(len(plan[kind + "s"]))]
+        self.names = [f"{kind}-{i + 1}" for kind in ("keeper", "relay", "checker") for i in range(len(plan[kind + "s"]))]
         self.names += [f"hosts-{i + 1}" for i in range(len(plan["hosts"]))]
-        places = [place.split(":")[0] for place in plan["keepers"] + plan["relays"] + plan["hosts"]]
+        places = [place.split(":")[0] for place in plan["keepers"] + plan["relays"] + plan["checkers"] + plan["hosts"]]
         if unknown := {*args.kill, *args.lose} - {"leader", "relay", *(name for name in self.names if not name.startswith("hosts"))}:
             raise SystemExit(f"the plan has no {', '.join(sorted(unknown))}")
         self.mine = [name for name, place in zip(self.names, places) if place == args.me]
@@ -57,7 +57,7 @@ class Machine:
         threading.Thread(target=self.watch_machine, daemon=True).start()
 
     def parts(self) -> list[Callable[[], None]]:
-        kinds = {"keeper": self.keeper, "relay": self.relay, "hosts": self.hosts}
+        kinds = {"keeper": self.keeper, "relay": self.relay, "checker": self.checker, "hosts": self.hosts}
         parts: list[Callable[[], None]] = []
         for name in self.mine:
             kind, number = name.split("-")
@@ -188,6 +188,14 @@ class Machine:
         self.wait_for("the end of the run", lambda: self.marked("observed"))
         self.finish(name, address)
 
+    def checker(self, name: str, index: int) -> None:
+        self.wait_for("the keepers", lambda: self.marked("keeping"))
+        self.start_server(name, self.script["checkers"][index])
+        await_ready(name, self.servers[name])
+        self.tell(f"{name}.ready")
+        self.wait_for("the end of the run", lambda: self.marked("observed"))
+        self.tell(f"{name}.json", usage(self.servers[name].pid))
+
     def serve(self, name: str, line: str, address: str) -> None:
         """Start a keeper or a relay, and plan its profiles and its fault."""
         def kill() -> None:
@@ -235,7 +243,7 @@ class Machine:
         self.start_server(name, line)
 
     def start_server(self, name: str, line: str) -> None:
-        pinned = self.plan["cores"][name.split("-")[0]]
+        pinned = self.plan["cores"].get(name.split("-")[0])
         self.servers[name] = self.start(name, line, len(self.mine), self.cores_of(name) if pinned else None)
 
     def time_to_serve(self, address: str) -> float:
@@ -335,7 +343,7 @@ def summarize(report: dict[str, Any], parts: dict[str, Sample]) -> str:
     for epoch in report["epochs"]:
         lines.append(" ".join(f"{key}={count}" for key, count in epoch["honest"].items() if count))
         lines += [f"{key}={epoch[key]}" for key in figures if key in epoch]
-    for kind in ("keeper", "relay", "hosts"):
+    for kind in ("keeper", "checker", "relay", "hosts"):
         own = [used for name, used in parts.items() if name.startswith(kind)]
         for key in ("cpu", "stolen", "peak", "written", "refused", "term", "restart_s", "crashed"):
             if values := [used[key] for used in own if used.get(key)]:

@@ -70,10 +70,12 @@ def prepare(args: argparse.Namespace) -> None:
     # Earlier releases share connections unless they are told otherwise.
     own = str(scenario.get("own_connections", True)).lower()
     script["swarms"] = [f"{line.replace('./assay', './assay-hosts', 1)} --own-connections={own}" for line in script["swarms"]]
+    if len(args.checkers) != len(script.get("checkers", [])):
+        sys.exit("give --checkers a machine for each of the scenario's checkers")
     plan = {
         "script": script, "cores": {"keeper": args.keeper_cores, "relay": args.relay_cores},
         "keepers": keeper_addresses, "relays": relay_addresses, "scenario": scenario, "shortcut": bool(args.hosts_assay),
-        "hosts": args.hosts[:len(script["swarms"])], "observer": f"{args.observer}:{args.port}",
+        "checkers": args.checkers, "hosts": args.hosts[:len(script["swarms"])], "observer": f"{args.observer}:{args.port}",
     }
     (args.dir / "plan.json").write_text(json.dumps(plan, indent=1))
 
@@ -113,6 +115,7 @@ def main() -> None:
     p.add_argument("--keeper-cores", type=int, default=0, help="pin each keeper to this many of its machine's cores")
     p.add_argument("--relays", type=machines, default=[], help="the machines that share the relays")
     p.add_argument("--relay-cores", type=int, default=0, help="the same for each relay")
+    p.add_argument("--checkers", type=machines, default=[], help="one machine for each checker, the first keeper's first")
     p.add_argument("--hosts", type=machines, required=True, help="the machines that share the host processes")
     p.add_argument("--observer", required=True, help="the machine that times and checks the run")
     p.add_argument("--port", type=int, default=7400, help=f"the observer's port; each keeper and relay takes the next {PORTS_A_SERVER}")

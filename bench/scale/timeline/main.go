@@ -62,7 +62,7 @@ func write(folder string, out *csv.Writer) error {
 	hosts, seen := momentsOf(epoch, run.Hosts), arrivals(epoch)
 	fmt.Printf("# seal_at=%.3f sealed=%s seed=%s\n", float64(summary.GetSealAt())*usPerMs/usPerS, stamp(summary.GetSealedAt()), stamp(summary.GetSeedAt()))
 	rows := [][]string{{
-		"host", "score", "speed", "delay_ms", "ballots", "opening_sent", "opened", "opening_answered", "first_sent", "first_answered",
+		"host", "place", "score", "speed", "delay_ms", "ballots", "opening_sent", "opened", "opening_answered", "first_sent", "first_answered",
 		"called", "second_sent", "second_answered", "final", "seen", "votes", "rulings",
 	}}
 	for _, record := range records {
@@ -73,7 +73,7 @@ func write(folder string, out *csv.Writer) error {
 		}
 		m := hosts[index]
 		rows = append(rows, []string{
-			fmt.Sprint(index), fmt.Sprint(claim.GetScore()), fmt.Sprint(role.ScoreIn(epoch.Number)),
+			fmt.Sprint(index), fmt.Sprint(claim.GetIndex()), fmt.Sprint(claim.GetScore()), fmt.Sprint(role.ScoreIn(epoch.Number)),
 			fmt.Sprint(role.GetSteady().GetHostDelayUs() / usPerMs), fmt.Sprint(m.ballots),
 			since(m.openingSent), stamp(claim.GetOpenedAt()), since(m.openingAnswered),
 			since(m.firstBallotSent[protocol.FirstRound]), since(m.lastBallotAnswered[protocol.FirstRound]), stamp(claim.GetCalledAt()),

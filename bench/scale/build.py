@@ -1,0 +1,24 @@
+#!/usr/bin/env python3
+"""Builds the programs of target.toml into bin/shortcut. Run it from the top of the checkout. It needs go, clang and lld.
+
+Keepers get the checkout's own program. Hosts get the shortcut of bench/bad-day, and check a module's samples in batches, as they
+do a built-in puzzle's. Their timers cost 10 µs a sample: nothing beside a real unit, but 20 s when 500 hosts share a core.
+"""
+import shutil
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+sys.path.append(str(Path(__file__).resolve().parents[1] / "bad-day"))
+import programs  # noqa: E402
+
+FOLDER = Path("bin/shortcut").resolve()
+IN_BATCHES = [
+    ("internal/host/check.go", "if r.onModule() {", "if false {"),
+    ("internal/host/round.go", "r.stepSamples = 1", "r.stepSamples = maxStepSamples"),
+    ("vote/check.go", "if _, mayHaveNoResult := c.puzzle.(puzzle.Batcher); !mayHaveNoResult {", "if true {"),
+]
+
+shutil.rmtree(FOLDER, ignore_errors=True)
+FOLDER.parent.mkdir(exist_ok=True)
+programs.build(FOLDER, IN_BATCHES)
