@@ -8,6 +8,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 
 | page | decided or measured |
 | --- | --- |
+| [Where the time goes](where-the-time-goes.md) | 100,000 hosts on separate machines: each phase, each role's cores, the limit, and what was done about it. |
 | [Signed votes](signed-votes.md) | Two rounds of votes in place of Raft: the options, the choices in building it, and the wrong guesses. |
 | [Six keepers](six-keepers.md) | Why six in three sites, what the sixth costs, and what the change of engine broke. |
 | [Simulating the record beside a liar](simulating-the-record.md) | Twins, old disks and partitions on the real engine, and what they found. |

@@ -52,12 +52,12 @@ def write_overlay(to: pathlib.Path, edits: Iterable[Edit]) -> pathlib.Path:
     """Returns the file that has Go build the shortcut in the place of the marked line."""
     sources = (file for file in pathlib.Path("puzzle/wasm").resolve().glob("*.go") if not file.name.endswith("_test.go"))
     marked, = (file for file in sources if MARK in file.read_text())
-    (to / "marked.go").write_text(re.sub(rf"(?m)^.*{MARK}$", r"if true { return shortcut(unit), nil }\n\g<0>", marked.read_text()))
-    (to / "shortcut.go").write_text(SHORTCUT)
-    replaced = {str(marked): str(to / "marked.go"), str(marked.with_name("shortcut.go")): str(to / "shortcut.go")}
+    (to / "marked").write_text(re.sub(rf"(?m)^.*{MARK}$", r"if true { return shortcut(unit), nil }\n\g<0>", marked.read_text()))
+    (to / "shortcut").write_text(SHORTCUT)
+    replaced = {str(marked): str(to / "marked"), str(marked.with_name("shortcut.go")): str(to / "shortcut")}
     for number, (file, old, new) in enumerate(edits):
         before, after = pathlib.Path(file).read_text().split(old)
-        (to / f"edited{number}.go").write_text(before + new + after)
-        replaced[str(pathlib.Path(file).resolve())] = str(to / f"edited{number}.go")
+        (to / f"edited{number}").write_text(before + new + after)
+        replaced[str(pathlib.Path(file).resolve())] = str(to / f"edited{number}")
     (to / "overlay.json").write_text(json.dumps({"Replace": replaced}))
     return to / "overlay.json"
