@@ -89,6 +89,7 @@ func (c *claimant) run(working context.Context) {
 	if v == nil {
 		return
 	}
+	defer c.work.rest()
 	c.resume(v)
 	c.explainDeclining(v)
 	for v = c.view(); v != nil && working.Err() == nil; v = c.view() {
@@ -154,8 +155,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	score := min(claimable, c.scoreFor(v, goal, min(now-closingSlackMs, v.epoch.GetSealAt())))
 	c.noteTime(now)
 	next, early := c.nextPost(v)
-	// A post is made early if one more chunk of work would make it late.
-	untilPost := millis(next-now) - c.work.chunkTime
+	untilPost := millis(next - now)
 	secures := c.mustSecurePace(v, score, now)
 	if c.posting == nil {
 		c.noteSecured(v, now)

@@ -16,6 +16,9 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
+// longestMeasure is how long a unit is waited for that was begun while a pace was measured.
+const longestMeasure = 10 * puzzle.UnitLimit
+
 // Pace is what a machine gets done in a second on all the cores of a pool.
 type Pace struct {
 	Cores int     `json:"cores"`
@@ -65,10 +68,16 @@ func checksASecond(alone, confirmed float64) float64 {
 // measure returns the units done in a second, over about the given time.
 func (w *work) measure(ctx context.Context, length time.Duration) float64 {
 	units, start := uint64(0), time.Now()
-	for ctx.Err() == nil && (units == 0 || time.Since(start) < length) {
-		outputs := w.step(ctx, 0, largestStep, min(length/4, longestStep))
-		units += uint64(len(outputs)) / puzzle.OutputSize
+	defer w.rest()
+	step := func(goal uint64, length time.Duration) {
+		units += uint64(len(w.step(ctx, units, goal, length))) / puzzle.OutputSize
 	}
+	step(puzzle.MaxScore, length)
+	for ctx.Err() == nil && time.Since(start) < length {
+		step(puzzle.MaxScore, length-time.Since(start))
+	}
+	// The units under way count too, as a costly one may be most of the time.
+	step(w.crew.begun(), longestMeasure)
 	return float64(units) / time.Since(start).Seconds()
 }
 

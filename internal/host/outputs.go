@@ -30,7 +30,7 @@ func (t *term) newOutputs() *outputs {
 
 func (o *outputs) units() uint64 { return o.failures.Seen }
 
-// add takes the outputs of the next units, which the caller must not change until its next call has returned.
+// add takes the outputs of the next units, which the caller must not change.
 func (o *outputs) add(next []byte) {
 	if o.canFail {
 		o.failures.count(next)

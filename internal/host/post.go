@@ -136,7 +136,10 @@ func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool)
 	c.save()
 	plan := c.postPlan(v)
 	closes := plan.closes(c.postedAt)
-	if closes && plan.notes && v.clock.now() <= v.epoch.GetSealAt() {
+	// An early post's wait may have been an outage. Only a post measures again, so one is made while a note can still follow it.
+	_, noteFollows := plan.closingAfter(c.postedAt)
+	measures := c.last.early && c.posting == nil && noteFollows
+	if closes && plan.notes && !measures && v.clock.now() <= v.epoch.GetSealAt() {
 		c.sendNote(ctx, v, score)
 		return
 	}

@@ -127,7 +127,7 @@ func TestARestartedHostMakesUpItsSafeRaise(t *testing.T) {
 
 func TestALongWaitForARestartedHostsOnlyEarlyPostCostsNoRaise(t *testing.T) {
 	testmode.Full(t)
-	for _, wait := range []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second} {
+	for _, wait := range []time.Duration{2 * time.Second, 4 * time.Second, 4500 * time.Millisecond, 8 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			r, dir := timedRecord(t), memdisk.New()
 			e := r.until(working)

@@ -76,7 +76,6 @@ func (c *claimant) adopt(saved *outputs) {
 	c.restoring = nil
 	units := saved.units()
 	if units > c.outputs.units() {
-		c.work.rest() // the outputs that are replaced may still be reading a buffer
 		c.outputs, c.saved, c.adopted = saved, units, units
 		c.units.Store(units)
 		c.log.Info("read the saved outputs", "units", units)

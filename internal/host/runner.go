@@ -176,7 +176,6 @@ func (c *claimant) dropOutvotedRunner() {
 	s.end(trust.ErrOutvoted)
 	c.log.Error("the runner is no longer used, as it has been outvoted", "advice", adviceWrongRunner)
 	if c.sent == 0 {
-		c.work.rest() // the outputs that are replaced may still be reading a buffer
 		c.outputs, c.saved, c.adopted = c.newOutputs(), 0, 0
 	}
 }

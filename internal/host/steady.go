@@ -24,6 +24,5 @@ func (c *claimant) steadyStep(ctx context.Context, goal uint64, length time.Dura
 	for c.outputs.units() < before+due && ctx.Err() == nil {
 		c.step(ctx, before+due, length)
 	}
-	c.work.chunkTime = 0 // the wait, and not the last chunk, ends this step
 	wake.Sleep(ctx, time.Until(end), nil)
 }
