@@ -12,8 +12,8 @@ import (
 const (
 	// UnitLimit is how long one compiled run of a module's unit is waited for. One that waits for memory at every step would take minutes.
 	UnitLimit = 10 * time.Second
-	// untimed is how long confirming a unit may take before its compiled run is timed.
-	untimed = time.Second
+	// untimed is how long confirming a unit may take before its compiled run is timed, which takes a second core. A sound one of 400 ms takes less.
+	untimed = UnitLimit / 2
 )
 
 // ErrSlow is why a unit was given up. It says nothing about the unit's output.

@@ -95,6 +95,7 @@ func (c *claimant) run(working context.Context) {
 	for v = c.view(); v != nil && working.Err() == nil; v = c.view() {
 		c.advance(working, v)
 	}
+	c.work.rest()
 	if c.posting != nil {
 		c.finish(<-c.posting)
 	}
@@ -194,6 +195,7 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 		}
 		return
 	}
+	c.work.rest()
 	if c.posting == nil {
 		c.resumeJob()
 	}
@@ -227,6 +229,7 @@ func (c *claimant) stepLength() time.Duration {
 func (c *claimant) step(ctx context.Context, goal uint64, length time.Duration) {
 	c.dropOutvotedRunner()
 	before := c.outputs.units()
+	c.work.begin()
 	c.work.use(c.supervisor.current())
 	computed := c.work.step(ctx, before, goal, length)
 	c.outputs.add(computed)

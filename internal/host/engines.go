@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
 	"kestrelgrid.example/assay/puzzle/trust"
+	"kestrelgrid.example/assay/vote"
 )
 
 const adviceTwoEngines = "The bond is safe, but checks take several times as long. Tell the market's operator."
@@ -29,17 +31,31 @@ func (h *Host) AwaitPrepared(ctx context.Context) {
 	}
 }
 
-// tryEngine runs the trial of the module's fastest engine. A term begins while its epoch still waits,
-// so the trial is over by the seal, and takes a core from the work only if the host starts late.
+// tryEngine runs the trial of the module's fastest engine, in the term's spare time. The next term goes on with it.
 func (t *term) tryEngine() {
 	defer close(t.engineTried)
 	p, err := t.host.loadPuzzle(t.ctx, t.params())
 	if err == nil {
 		go t.rememberMisses(p.(trust.Module))
-		err = trust.Try(t.ctx, p)
+		err = t.host.config.Pool.try(t.ctx, p)
 	}
 	if err != nil && t.ctx.Err() == nil {
 		t.log.Warn("the fastest engine is not trusted alone", "why", err, "advice", adviceTwoEngines)
+	}
+}
+
+// awaitTrial holds a round's checks back until the trial is over, if they have more samples than that has units left.
+// Either runs in two engines, so the checks then end sooner.
+func (r *round) awaitTrial(duties []duty) {
+	window, samples := vote.Window, 0
+	if r.number == protocol.SecondRound {
+		window = vote.SecondWindow
+	}
+	for _, d := range duties {
+		samples += min(len(d)*window, puzzle.Samples)
+	}
+	if left := trust.Left(r.puzzle); left > 0 && samples > left {
+		awaitEvent(r.ctx, r.engineTried)
 	}
 }
 
@@ -49,7 +65,7 @@ func (t *term) rememberMisses(m trust.Module) {
 		return
 	}
 	if err := trust.Remember(t.ctx, m, &t.host.runner.Runner, &t.host.misses); err != nil {
-		t.log.Warn("cannot keep the units that an engine got wrong", "why", err, "advice", adviceDisk)
+		t.log.Warn("cannot keep what is known of the engines", "why", err, "advice", adviceDisk)
 	}
 }
 
@@ -59,6 +75,9 @@ func (h *Host) voteWith(s *session, p puzzle.Puzzle) {
 	if !isModule || h.runner.Runs(p) {
 		return
 	}
+	// Neither trial takes paid time. If the first fails, Admit meets the same error or has no need of that engine.
+	_ = h.config.Pool.try(s.ctx, p)
+	h.config.Pool.spare.awaitEndOfWork(s.ctx)
 	err := h.runner.Admit(s.ctx, m, runner.EndOnFailure(s.units, s.end))
 	switch {
 	case err == nil:

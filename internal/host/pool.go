@@ -27,6 +27,7 @@ type Pool struct {
 	cores, writes chan struct{}
 	// urgent has as many places as cores, for short jobs that must not queue behind the others.
 	urgent chan struct{}
+	spare  spareTime
 	// runners has a *machineRunner for each command.
 	runners sync.Map
 }
@@ -39,6 +40,7 @@ func NewPool(cores int) *Pool {
 	}
 	return &Pool{
 		cores: make(chan struct{}, cores), urgent: make(chan struct{}, cores), writes: make(chan struct{}, maxWrites),
+		spare: spareTime{trier: make(chan struct{}, 1), units: map[*context.CancelFunc]bool{}},
 	}
 }
 
@@ -71,31 +73,32 @@ func (p *Pool) write(f func() error) error {
 
 // lease is one goroutine's use of a core.
 type lease struct {
+	pool   *Pool
 	places chan struct{}
 	since  time.Time // zero without a core
 }
 
-func (p *Pool) lease() *lease { return &lease{places: p.cores} }
+func (p *Pool) lease() *lease { return &lease{pool: p, places: p.cores} }
 
 // freeCore returns a lease that has a core, or nil if none is free.
 func (p *Pool) freeCore() *lease {
 	select {
 	case p.cores <- struct{}{}:
-		return &lease{places: p.cores, since: time.Now()}
+		return &lease{pool: p, places: p.cores, since: time.Now()}
 	default:
 		return nil
 	}
 }
 
 // urgentLease is for a host's check of its own opening, which its verdict waits for.
-func (p *Pool) urgentLease() *lease { return &lease{places: p.urgent} }
+func (p *Pool) urgentLease() *lease { return &lease{pool: p, places: p.urgent} }
 
 // hold returns once the goroutine has a core. It queues again when its turn is over.
 func (l *lease) hold(ctx context.Context) error {
 	if !l.since.IsZero() && time.Since(l.since) < turn {
 		return ctx.Err()
 	}
-	l.release()
+	l.vacate()
 	select {
 	case l.places <- struct{}{}:
 		l.since = time.Now()
@@ -106,6 +109,11 @@ func (l *lease) hold(ctx context.Context) error {
 }
 
 func (l *lease) release() {
+	l.vacate()
+	l.pool.spare.freed.Fire()
+}
+
+func (l *lease) vacate() {
 	if !l.since.IsZero() {
 		l.since = time.Time{}
 		<-l.places

@@ -78,6 +78,7 @@ func startRound(v *validator, number uint32) *round {
 // run draws the duties and fetches their briefs.
 func (r *round) run() {
 	duties := r.draw()
+	r.awaitTrial(duties)
 	if r.onModule() && r.number == protocol.FirstRound {
 		all := slices.Clone(duties)
 		r.host.running.Go(func() { r.confirmFindings(all) })

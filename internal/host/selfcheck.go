@@ -108,7 +108,7 @@ func (s ownSamples) compute(ctx context.Context, first int) ([]puzzle.Output, er
 	if _, hasEngines := s.puzzle.(puzzle.Confirmer); !hasEngines {
 		return outputs, puzzle.Compute(ctx, s.puzzle, units, outputs)
 	}
-	sample := trust.Sample{Unit: units[0], Confirm: s.bonded.Has(first), Opened: s.openedAt(first)}
+	sample := trust.Sample{Unit: units[0], Confirm: s.bonded.Has(first), Own: true, Opened: s.openedAt(first)}
 	return outputs, trust.Compute(ctx, s.puzzle, nil, []trust.Sample{sample}, outputs)
 }
 

@@ -83,7 +83,7 @@ func (r *round) nextStep(t *begunTask) (samples, worth int) {
 
 // stepOnModule computes one step of the worker's only task, and puts that back if quicker ones should go first.
 func (r *round) stepOnModule(w *worker) {
-	if r.pressed.Load() && !r.timedUsual.Swap(true) {
+	if (r.pressed.Load() || w.begun[0].level > 1) && !r.timedUsual.Swap(true) {
 		r.learnPatience()
 	}
 	t, start := &w.begun[0], time.Now()

@@ -25,21 +25,38 @@ type work struct {
 	// phase is the length of the work phase, and endsAt its end, if that is to come.
 	phase  time.Duration
 	endsAt time.Time
+	// leaveSpare gives the cores back to any trial. It is nil while the work rests.
+	leaveSpare func()
 }
 
 // use changes the session, and drops the units that are under way.
 func (w *work) use(s *session) {
 	if s != w.session {
 		w.session, w.requests = s, nil
-		w.rest()
+		w.dropCrew()
 	}
 }
 
-// rest stops any crew.
+// rest stops the work, until the next step.
 func (w *work) rest() {
+	w.dropCrew()
+	if w.leaveSpare != nil {
+		w.leaveSpare()
+		w.leaveSpare = nil
+	}
+}
+
+func (w *work) dropCrew() {
 	if w.crew != nil {
 		w.crew.disband()
 		w.crew = nil
+	}
+}
+
+// begin takes the cores from any trial, until the work rests.
+func (w *work) begin() {
+	if w.leaveSpare == nil {
+		w.leaveSpare = w.pool.spare.beginWork()
 	}
 }
 
@@ -50,7 +67,7 @@ func (w *work) step(ctx context.Context, first, goal uint64, length time.Duratio
 		return w.stepWithRunner(ctx, first, goal, length)
 	}
 	if w.crew == nil || !w.crew.isAt(first) {
-		w.rest()
+		w.dropCrew()
 		w.crew = newCrew(ctx, w.pool, w.puzzle, w.job, first)
 	}
 	return w.crew.step(ctx, min(goal, first+largestStep), length)

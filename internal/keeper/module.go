@@ -50,7 +50,7 @@ func (k *Keeper) tryModule(ctx context.Context, view *ledger.View, class string)
 	_, rows, weight := view.Table().Class(class)
 	score := min(max(weight/uint64(max(rows, 1)), params.GetMinScore()), puzzle.MaxScore)
 	for _, unit := range puzzle.Pick(job[:], k.signer.Public(), score) {
-		err := k.trials.inTurn(ctx, func() error {
+		err := k.trials.inTurn(ctx, func(ctx context.Context) error {
 			_, err := module.TryConfirmed(ctx, job, unit, params.GetCost())
 			return err
 		})
@@ -64,7 +64,7 @@ func (k *Keeper) tryModule(ctx context.Context, view *ledger.View, class string)
 // compile returns no module for a built-in puzzle.
 func (k *Keeper) compile(ctx context.Context, view *ledger.View, kind string) (module *wasm.Module, err error) {
 	if puzzle.IsModule(kind) {
-		err = k.trials.inTurn(ctx, func() (err error) {
+		err = k.trials.inTurn(ctx, func(ctx context.Context) (err error) {
 			module, err = k.config.Modules.Module(ctx, kind, load.From(view.Module(kind)))
 			return err
 		})

@@ -37,11 +37,11 @@ func newTrials(threads int, memory int64) trials {
 	return make(trials, workersWithin(max(threads, 2), memory/2, &pb.Params{Puzzle: puzzle.ModuleKind(nil)}))
 }
 
-func (t trials) inTurn(ctx context.Context, work func() error) error {
+func (t trials) inTurn(ctx context.Context, work func(context.Context) error) error {
 	select {
 	case t <- struct{}{}:
 		defer func() { <-t }()
-		return work()
+		return work(ctx)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -42,7 +42,9 @@ func TestTheTrialsOfAllClassesFitAnEighthOfTheMemory(t *testing.T) {
 		defer end()
 		var running atomic.Int32
 		for range protocol.MaxClasses {
-			go func() { _ = k.trials.inTurn(ctx, func() error { running.Add(1); <-ctx.Done(); return nil }) }()
+			go func() {
+				_ = k.trials.inTurn(ctx, func(context.Context) error { running.Add(1); <-ctx.Done(); return nil })
+			}()
 		}
 		synctest.Wait()
 		waiting, stop := context.WithTimeout(ctx, time.Hour)

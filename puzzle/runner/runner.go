@@ -55,7 +55,7 @@ func Start(ctx context.Context, config Config, right puzzle.Puzzle, cost uint32)
 	if len(config.Command) == 0 || config.Copies < 1 {
 		return nil, errors.New("a runner needs a program and at least one copy of it")
 	}
-	tests, err := newTests(ctx, right, cost)
+	tests, err := newTests(ctx, right, cost, config.Copies)
 	if err != nil {
 		return nil, err
 	}
@@ -126,19 +126,23 @@ type test struct {
 	want []byte
 }
 
-// newTests makes tests of new jobs, at the first units and at units whose numbers need over 32 bits.
-func newTests(ctx context.Context, right puzzle.Puzzle, cost uint32) ([]test, error) {
+// newTests makes tests of new jobs, at the first units and at units whose numbers need over 32 bits. It uses so many cores.
+func newTests(ctx context.Context, right puzzle.Puzzle, cost uint32, cores int) ([]test, error) {
 	const count = 8
 	var tests []test
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(cores)
 	for _, first := range []uint64{0, puzzle.MaxScore - count} {
 		t := test{request{cost: cost, first: first, count: count}, make([]byte, count*puzzle.OutputSize)}
 		rand.Read(t.job[:])
-		if err := puzzle.Work(ctx, right, t.job, first, t.want); err != nil {
-			return nil, err
+		for i := range t.count {
+			group.Go(func() error {
+				return puzzle.Work(ctx, right, t.job, first+i, t.want[i*puzzle.OutputSize:][:puzzle.OutputSize])
+			})
 		}
 		tests = append(tests, t)
 	}
-	return tests, nil
+	return tests, group.Wait()
 }
 
 func (p *process) pass(ctx context.Context, tests []test) error {

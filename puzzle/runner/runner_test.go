@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
 )
@@ -40,6 +41,16 @@ func (h hanging) Unit(job puzzle.Job, i uint64) puzzle.Output {
 	return h.Puzzle.Unit(job, i)
 }
 
+// slow takes a second for each unit of the job of all zeros.
+type slow struct{ puzzle.Puzzle }
+
+func (s slow) Unit(job puzzle.Job, i uint64) puzzle.Output {
+	if job == (puzzle.Job{}) {
+		time.Sleep(time.Second)
+	}
+	return s.Puzzle.Unit(job, i)
+}
+
 // unkillable leaves the process group that is killed, and hangs on the job of all zeros for as long as a folder exists.
 type unkillable struct {
 	puzzle.Puzzle
@@ -65,6 +76,7 @@ func TestMain(m *testing.M) {
 		"right":      chain,
 		"narrow":     func(cost uint32) puzzle.Puzzle { return narrow{chain(cost)} },
 		"unkillable": func(cost uint32) puzzle.Puzzle { return unkillable{chain(cost), os.Args[1]} },
+		"slow":       func(cost uint32) puzzle.Puzzle { return slow{chain(cost)} },
 		"hanging":    func(cost uint32) puzzle.Puzzle { return hanging{chain(cost)} },
 	}
 	atCost, isRunner := puzzles[os.Args[len(os.Args)-1]]
@@ -126,6 +138,20 @@ func TestARunnerThatHangsEndsWithItsContext(t *testing.T) {
 	err = r.Work(ctx, puzzle.Job{}, 0, make([]byte, puzzle.OutputSize))
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheLimitOnASampleIsForEachAndNotForAll(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	r, err := start(t.Context(), os.Args[0], "slow")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	const count = puzzle.UnitLimit/time.Second + 1
+	if _, err := r.Units(t.Context(), make([]puzzle.Unit, count), make([]puzzle.Output, count)); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"kestrelgrid.example/assay/puzzle/trust"
 )
 
-// Units is a [trust.Ask]. It sends one copy a request for each unit, many at a time, and allows it [puzzle.UnitLimit] for them.
+// Units is a [trust.Ask]. It sends one copy a request for each unit, many at a time, and allows it [puzzle.UnitLimit] for each answer.
 // If ctx ends, the runner stays usable. After any other error it is of no more use.
 func (r *Runner) Units(ctx context.Context, units []puzzle.Unit, outputs []puzzle.Output) (time.Duration, error) {
 	var p *process
@@ -25,9 +25,13 @@ func (r *Runner) Units(ctx context.Context, units []puzzle.Unit, outputs []puzzl
 	start, answered := time.Now(), make(chan error, 1)
 	go func() {
 		// To cut a request short would kill the copy, so it outlasts the caller.
-		limited, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), puzzle.UnitLimit, puzzle.ErrSlow)
-		defer cancel()
+		limited, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+		defer cancel(nil)
+		slow := time.AfterFunc(puzzle.UnitLimit, func() { cancel(puzzle.ErrSlow) })
+		defer slow.Stop()
+		p.heard = func() { slow.Reset(puzzle.UnitLimit) }
 		answered <- p.ask(limited, answers, requests...)
+		p.heard = nil
 		r.idle <- p
 	}()
 	select {

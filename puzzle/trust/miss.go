@@ -30,14 +30,18 @@ func (m *Miss) Note(unit puzzle.Unit) {
 // Happened reports whether the engine has been outvoted.
 func (m *Miss) Happened() bool { return m.unit.Load() != nil }
 
-// Store keeps, over restarts, the units that a machine's engines have got wrong. A module is named by its hash.
+// Store keeps, over restarts, the units that a machine's engines have got wrong, and their trials. A module is named by its hash.
 type Store interface {
+	// LoadTrial returns nil if there is none of that name.
+	LoadTrial(name [32]byte) ([]byte, error)
+	SaveTrial(name [32]byte, trial []byte) error
 	Load(module [32]byte) ([]puzzle.Unit, error)
 	Add(module [32]byte, unit puzzle.Unit) error
 }
 
 // Remember gives the fastest engine and the runner the stored units again, and then stores any that they miss until ctx ends.
 // So a bug that is too rare for the trial stays found after a restart, and an engine that has been mended needs no pardon.
+// It also takes up the trial where this program left it on this processor, and stores how far that gets.
 // Nothing else waits for it, so a store that hangs holds up no sample.
 func Remember(ctx context.Context, m Module, runner *Runner, store Store) error {
 	stored, err := store.Load(m.Hash())
@@ -50,6 +54,11 @@ func Remember(ctx context.Context, m Module, runner *Runner, store Store) error 
 		ask = now.ask
 	}
 	runner.retry(ctx, m, ask)
+	kept := keptTrial{module: m, store: store}
+	// The trial comes second, so that an engine which it passed and which was outvoted later never runs alone.
+	if ctx.Err() == nil {
+		err = kept.restore()
+	}
 	misses, missed := []*Miss{m.Miss(), &runner.recordOn(m).miss}, make(wake.Nudge, 1)
 	for _, miss := range misses {
 		miss.watchers.Store(missed, nil)
@@ -67,10 +76,12 @@ func Remember(ctx context.Context, m Module, runner *Runner, store Store) error 
 			stored = append(stored, *unit)
 		}
 		if ended {
-			return nil
+			return err
 		}
 		select {
 		case <-missed:
+		case <-kept.due():
+			err = kept.save()
 		case <-ctx.Done():
 			ended = true
 		}

@@ -106,7 +106,7 @@ func (r *Runner) Admit(ctx context.Context, m Module, ask Ask) error {
 			return err
 		}
 	}
-	module, err := timeModule(ctx, m, t.units[:trialBatch])
+	module, err := timeModule(ctx, m, t.units(0, trialBatch))
 	if err == nil && r.passed.Load() != t {
 		err = r.try(ctx, m, ask, module)
 	}
@@ -131,16 +131,16 @@ func (r *Runner) Admit(ctx context.Context, m Module, ask Ask) error {
 func (r *Runner) try(ctx context.Context, m Module, ask Ask, module laps) error {
 	t := m.Trial()
 	var runner laps
-	for runner.units < len(t.units) && !runner.isFarBehind(module) {
+	for runner.units < TrialUnits && !runner.isFarBehind(module) {
 		first := runner.units
-		answers := make([]puzzle.Output, min(first+1, trialBatch, len(t.units)-first))
-		took, err := ask(ctx, t.units[first:][:len(answers)], answers)
+		answers := make([]puzzle.Output, min(first+1, trialBatch, TrialUnits-first))
+		took, err := ask(ctx, t.units(first, len(answers)), answers)
 		if err != nil {
 			return err
 		}
 		for i, answer := range answers {
-			if answer != t.outputs[first+i] {
-				r.Outvote(m, t.units[first+i])
+			if right := t.cases[first+i]; answer != right.Output {
+				r.Outvote(m, right.Unit)
 				return ErrOutvoted
 			}
 		}

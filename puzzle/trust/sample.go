@@ -14,6 +14,8 @@ type Sample struct {
 	puzzle.Unit
 	// Confirm asks for two engines, whatever one gives.
 	Confirm bool
+	// Own marks a sample of the machine's own claim, which needs no trial. To open one that is wrong but unbonded costs what withholding it would.
+	Own bool
 	// Opened is the start of the claimant's output, if that is known. Any other output is confirmed.
 	Opened []byte
 }
@@ -51,8 +53,8 @@ func Compute(ctx context.Context, p puzzle.Puzzle, runner *Runner, samples []Sam
 }
 
 func computeInModule(ctx context.Context, p puzzle.Puzzle, s Sample) (puzzle.Output, error) {
-	engine := trusted(p)
-	if engine == nil || s.Confirm {
+	engine := trusted(p, s)
+	if engine == nil {
 		return confirm(ctx, p, s.Unit)
 	}
 	var output [1]puzzle.Output

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -34,59 +36,123 @@ type Module interface {
 	Fastest() puzzle.Batcher
 	// Miss returns where the fastest engine was outvoted, at any cost.
 	Miss() *Miss
+	// Cost is the module's here.
+	Cost() uint32
 	// Trial returns this process's trial of the module at this cost.
 	Trial() *Trial
 }
 
 // Trial is random units that no other machine knows, with the outputs that two engines gave. The zero value has none yet.
+// All are drawn at once and each must pass, so giving up a slow one hides nothing.
 type Trial struct {
-	// mu is held while a unit runs, so the trial takes one core however many callers wait for it.
-	mu      sync.Mutex
-	units   []puzzle.Unit
-	outputs []puzzle.Output
-	// complete is set once there are TrialUnits. Nothing changes after that.
+	mu    sync.Mutex
+	cases []trialCase
+	// next is where the search for a unit to run goes on, and passed counts those that have their outputs.
+	next, passed int
+	// complete is set once all have. Nothing changes after that.
 	complete atomic.Bool
 }
 
-// Try runs what is left of the trial of a module's fastest engine. It returns nil once that may run samples alone,
-// and at once for a built-in puzzle. After an error other than [ErrOutvoted], another call goes on from there.
-func Try(ctx context.Context, p puzzle.Puzzle) error {
-	return TryInTurns(ctx, p, func(_ context.Context, unit func() error) error { return unit() })
+// trialCase is one unit of a trial. It is stored as it stands.
+type trialCase struct {
+	Unit   puzzle.Unit
+	Output puzzle.Output
+	Passed bool
 }
 
-// TryInTurns is [Try] for a caller that decides when each unit runs.
-func TryInTurns(ctx context.Context, p puzzle.Puzzle, inTurn func(ctx context.Context, unit func() error) error) error {
+// InTurn runs one unit of a trial when the machine can spare a core. It may end the context that it gives the unit, and then return nil.
+type InTurn func(ctx context.Context, unit func(context.Context) error) error
+
+// Try runs what is left of the trial of a module's fastest engine, on one core. It returns nil once that may run samples alone,
+// and at once for a built-in puzzle. After an error other than [ErrOutvoted], another call goes on from there.
+func Try(ctx context.Context, p puzzle.Puzzle) error {
+	return TryInTurns(ctx, p, 1, func(ctx context.Context, unit func(context.Context) error) error { return unit(ctx) })
+}
+
+// TryInTurns is [Try] on several cores, for a caller that decides when each unit runs.
+func TryInTurns(ctx context.Context, p puzzle.Puzzle, cores int, inTurn InTurn) error {
 	m, isModule := p.(Module)
 	if !isModule {
 		return nil
 	}
-	for m.Fastest() != nil {
-		if m.Trial().complete.Load() {
-			return nil
-		}
-		if err := inTurn(ctx, func() error { return m.Trial().extend(ctx, m) }); err != nil {
+	group, ctx := errgroup.WithContext(ctx)
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	for range min(cores, Left(m)) {
+		group.Go(func() (err error) {
+			for err == nil && Left(m) > 0 {
+				err = inTurn(ctx, func(ctx context.Context) error { return m.Trial().extend(ctx, m) })
+			}
+			if err == nil {
+				end() // the others may be waiting for their turn
+			}
 			return err
-		}
+		})
 	}
-	return ErrOutvoted
+	err := group.Wait()
+	switch {
+	case m.Fastest() == nil:
+		return ErrOutvoted
+	case m.Trial().complete.Load():
+		return nil
+	}
+	return err
 }
 
-// extend adds one unit, unless the trial is complete. Confirming it outvotes any engine that gets it wrong.
-func (t *Trial) extend(ctx context.Context, m Module) error {
+// Left returns how many units must still pass before a puzzle's fastest engine runs alone. It is 0 if no trial would bring that about.
+func Left(p puzzle.Puzzle) int {
+	m, isModule := p.(Module)
+	if !isModule || m.Fastest() == nil {
+		return 0
+	}
+	t := m.Trial()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.complete.Load() || ctx.Err() != nil {
+	return TrialUnits - t.passed
+}
+
+// extend runs one more unit, unless the trial is complete. Confirming it outvotes any engine that gets it wrong.
+func (t *Trial) extend(ctx context.Context, m Module) error {
+	place, unit, found := t.take()
+	if !found || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	unit := randomUnit()
 	output, err := confirm(ctx, m, unit)
 	if err != nil {
 		return err
 	}
-	t.units = append(t.units, unit)
-	t.outputs = append(t.outputs, output)
-	t.complete.Store(len(t.units) == TrialUnits)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.cases[place] == (trialCase{Unit: unit}) {
+		t.cases[place] = trialCase{Unit: unit, Output: output, Passed: true}
+		t.passed++
+		t.complete.Store(t.passed == TrialUnits)
+	}
 	return nil
+}
+
+// take returns the next unit that has not passed. It goes round, so one that was given up runs again, and the last few may run twice.
+func (t *Trial) take() (place int, _ puzzle.Unit, found bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for len(t.cases) < TrialUnits {
+		t.cases = append(t.cases, trialCase{Unit: randomUnit()})
+	}
+	for range t.cases {
+		place, t.next = t.next, (t.next+1)%TrialUnits
+		if !t.cases[place].Passed {
+			return place, t.cases[place].Unit, true
+		}
+	}
+	return 0, puzzle.Unit{}, false
+}
+
+// units returns some of those of a complete trial.
+func (t *Trial) units(first, count int) (units []puzzle.Unit) {
+	for _, c := range t.cases[first:][:count] {
+		units = append(units, c.Unit)
+	}
+	return units
 }
 
 // randomUnit picks a unit of a claim whose score is as likely to be any power of two.
@@ -97,9 +163,9 @@ func randomUnit() (unit puzzle.Unit) {
 	return unit
 }
 
-// trusted returns the puzzle in the one engine of its own that may run samples alone, or nil.
-func trusted(p puzzle.Puzzle) puzzle.Batcher {
-	if m, isModule := p.(Module); isModule && m.Trial().complete.Load() {
+// trusted returns the puzzle in the one engine of its own that may run a sample alone, or nil.
+func trusted(p puzzle.Puzzle, s Sample) puzzle.Batcher {
+	if m, isModule := p.(Module); isModule && !s.Confirm && (s.Own || m.Trial().complete.Load()) {
 		return m.Fastest()
 	}
 	return nil

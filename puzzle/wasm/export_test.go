@@ -17,7 +17,7 @@ const (
 
 // With returns the module with only some of its engines.
 func (m *Module) With(places ...int) *Module {
-	some := &Module{hash: m.hash}
+	some := &Module{hash: m.hash, mostSteps: m.mostSteps}
 	for _, place := range places {
 		some.engines = append(some.engines, m.engines[place])
 	}

@@ -54,6 +54,8 @@ func (p atCost) Miss() *trust.Miss { return &p.module.miss }
 
 func (p atCost) Hash() [32]byte { return p.module.hash }
 
+func (p atCost) Cost() uint32 { return p.cost }
+
 func (p atCost) Compiled() bool { return p.module.uncompiled == nil }
 
 func (p atCost) run(ctx context.Context, unit puzzle.Unit) (Result, error) {

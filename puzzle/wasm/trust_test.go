@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -227,13 +228,106 @@ func TestARunnerThatFailsLeavesItsSamplesToTheModule(t *testing.T) {
 }
 
 // shelf is a store for one module.
-type shelf []puzzle.Unit
+type shelf struct {
+	units  []puzzle.Unit
+	trials sync.Map
+}
 
-func (s *shelf) Load([32]byte) ([]puzzle.Unit, error) { return slices.Clone(*s), nil }
+func (s *shelf) Load([32]byte) ([]puzzle.Unit, error) { return slices.Clone(s.units), nil }
 
 func (s *shelf) Add(_ [32]byte, unit puzzle.Unit) error {
-	*s = append(*s, unit)
+	s.units = append(s.units, unit)
 	return nil
+}
+
+func (s *shelf) LoadTrial(name [32]byte) ([]byte, error) {
+	trial, _ := s.trials.LoadOrStore(name, []byte(nil))
+	return trial.([]byte), nil
+}
+
+func (s *shelf) SaveTrial(name [32]byte, trial []byte) error {
+	s.trials.Store(name, trial)
+	return nil
+}
+
+// restart plays a process that keeps its trial at a cost, and returns the units that it finds left.
+func (s *shelf) restart(t *testing.T, m *machine, cost uint32, then func(context.Context)) (left int) {
+	synctest.Test(t, func(t *testing.T) {
+		go func() { must(0, trust.Remember(t.Context(), m.at(cost), new(trust.Runner), s)) }()
+		synctest.Wait()
+		left = trust.Left(m.at(cost))
+		then(t.Context())
+		time.Sleep(time.Minute)
+	})
+	return left
+}
+
+func TestATrialGoesOnAfterARestartAtTheSameCost(t *testing.T) {
+	const some = 100
+	var stored shelf
+	first, second, third := newMachine(never), newMachine(never), newMachine(never)
+	runSome := func(ctx context.Context) {
+		_ = trust.TryInTurns(ctx, first.at(1), 1, func(ctx context.Context, unit func(context.Context) error) error {
+			if first.interpreted == some {
+				return context.Canceled
+			}
+			return unit(ctx)
+		})
+	}
+	got := []int{
+		stored.restart(t, first, 1, runSome),
+		stored.restart(t, second, 1, func(ctx context.Context) { must(0, trust.Try(ctx, second.at(1))) }), second.interpreted,
+		stored.restart(t, third, 1, func(context.Context) {}), third.wantRight(t, 1, nil, nil),
+		stored.restart(t, third, 2, func(context.Context) {}),
+	}
+	if want := []int{trust.TrialUnits, trust.TrialUnits - some, trust.TrialUnits - some, 0, 2, trust.TrialUnits}; !slices.Equal(got, want) {
+		t.Errorf("the units that were left, and those that ran in two engines, are %v, want %v", got, want)
+	}
+}
+
+func TestAStoredTrialPardonsNoLaterMiss(t *testing.T) {
+	var stored shelf
+	missed := run(load(wasmtest.Mix()), 1, 1).Output
+	rare := func(right puzzle.Output) bool { return right == missed }
+	first, second := newMachine(rare), newMachine(rare)
+	stored.restart(t, first, 1, func(ctx context.Context) {
+		must(0, trust.Try(ctx, first.at(1)))
+		time.Sleep(time.Minute)
+		must(first.module.Confirm(ctx, puzzle.Job{}, 1, 1))
+	})
+	stored.restart(t, second, 1, func(context.Context) {})
+	if confirmed := second.wantRight(t, 1, nil, unbonded); confirmed != puzzle.Samples {
+		t.Errorf("only %d samples ran in two engines", confirmed)
+	}
+}
+
+// A unit that an engine gets wrong takes longest, as a third engine runs it. So it is the likeliest to be given up.
+func TestAUnitOfATrialThatIsGivenUpRunsAgain(t *testing.T) {
+	var giveUp context.CancelFunc
+	var gaveUpOn *puzzle.Output
+	m := newMachine(func(right puzzle.Output) bool {
+		if gaveUpOn == nil {
+			gaveUpOn = &right
+			giveUp()
+			return false
+		}
+		return right == *gaveUpOn
+	})
+	err := trust.TryInTurns(t.Context(), m.at(1), 1, func(ctx context.Context, unit func(context.Context) error) error {
+		ctx, giveUp = context.WithCancel(ctx)
+		defer giveUp()
+		_ = unit(ctx)
+		return nil
+	})
+	if !errors.Is(err, trust.ErrOutvoted) {
+		t.Errorf("the trial gives %v", err)
+	}
+}
+
+func TestOnlyBondedSamplesOfAMachinesOwnClaimWaitForTwoEngines(t *testing.T) {
+	if confirmed := newMachine(never).wantRight(t, 1, nil, func(s *trust.Sample, _ []byte) { s.Own = true }); confirmed != 2 {
+		t.Errorf("before any trial, %d ran in two engines", confirmed)
+	}
 }
 
 func TestAfterARestartOnlyAMendedEngineIsTrusted(t *testing.T) {
@@ -273,8 +367,8 @@ func TestAModuleOutlivesThoseWhoRememberItsMisses(t *testing.T) {
 				m.Miss().Note(puzzle.Unit{})
 			}
 			synctest.Wait()
-			if len(stored) != misses {
-				t.Errorf("%d of %d misses are stored", len(stored), misses)
+			if len(stored.units) != misses {
+				t.Errorf("%d of %d misses are stored", len(stored.units), misses)
 			}
 		})
 	}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
+	"sync"
 
 	"kestrelgrid.example/assay/puzzle"
 )
@@ -53,35 +56,50 @@ var trialIndexes = []uint64{0, 1, 2, 3, 1 << 8, 1 << 16, 1 << 24, 1 << 32, puzzl
 // no use as a benchmark: a unit that fails, or an output that a host could copy
 // from another unit or another job.
 func (m *Module) Try(ctx context.Context, cost uint32) error {
-	job := puzzle.Job(m.hash)
-	seen := map[[puzzle.ShortSize]byte]bool{}
-	isNew := func(job puzzle.Job, index uint64, otherwise string) error {
-		result, err := m.TryConfirmed(ctx, job, index, cost)
-		if err != nil {
-			return err
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	seen, tries, cores := map[[puzzle.ShortSize]byte]bool{}, m.tries(), runtime.GOMAXPROCS(0)
+	// They run on all cores, and are judged in order.
+	for some := range slices.Chunk(tries, cores) {
+		results := make([]func() (Result, error), len(some))
+		for i, try := range some {
+			results[i] = sync.OnceValues(func() (Result, error) { return m.TryConfirmed(ctx, try.Job, try.Index, cost) })
+			running.Go(func() { _, _ = results[i]() })
 		}
-		short := [puzzle.ShortSize]byte(result.Output[:])
-		if seen[short] {
-			return errors.New(otherwise)
+		for i, try := range some {
+			result, err := results[i]()
+			if err != nil {
+				return err
+			}
+			short := [puzzle.ShortSize]byte(result.Output[:])
+			if seen[short] {
+				return errors.New(try.ifSeen)
+			}
+			seen[short] = true
 		}
-		seen[short] = true
-		return nil
 	}
+	return nil
+}
+
+// try is a unit, and what is wrong with the module if an earlier one had its output.
+type try struct {
+	puzzle.Unit
+	ifSeen string
+}
+
+func (m *Module) tries() (tries []try) {
 	const advice = ", so a host could copy its work: the first 4 bytes of the output must depend on all of "
+	job := puzzle.Job(m.hash)
 	for _, index := range trialIndexes {
-		err := isNew(job, index, fmt.Sprintf("unit %d has the output of an earlier unit%sthe unit's number", index, advice))
-		if err != nil {
-			return err
-		}
+		tries = append(tries, try{puzzle.Unit{Job: job, Index: index}, fmt.Sprintf("unit %d has the output of an earlier unit%sthe unit's number", index, advice)})
 	}
 	const wordSize = 8
 	for word := range len(job) / wordSize {
 		other := job
 		other[word*wordSize+wordSize-1]++
-		err := isNew(other, 0, fmt.Sprintf("two jobs that differ in word %d have the same output%sthe job", word, advice))
-		if err != nil {
-			return err
-		}
+		tries = append(tries, try{puzzle.Unit{Job: other}, fmt.Sprintf("two jobs that differ in word %d have the same output%sthe job", word, advice)})
 	}
-	return nil
+	return tries
 }

@@ -20,7 +20,7 @@ type Engines struct {
 	RunnerClass  string
 	Missed       *Missed
 	// InTurn decides when each unit of a trial runs.
-	InTurn func(ctx context.Context, unit func() error) error
+	InTurn trust.InTurn
 	Logger *slog.Logger
 }
 
@@ -34,10 +34,10 @@ func (e *Engines) Run(ctx context.Context, class string, compiled *wasm.Module, 
 	defer remembering.Wait()
 	remembering.Go(func() {
 		if err := e.Missed.remember(ctx, module, e.Runner); err != nil {
-			e.Logger.Warn("cannot keep the units that an engine got wrong", "reason", err)
+			e.Logger.Warn("cannot keep what is known of the engines", "reason", err)
 		}
 	})
-	if err := trust.TryInTurns(ctx, module, e.InTurn); err != nil && ctx.Err() == nil {
+	if err := trust.TryInTurns(ctx, module, workers, e.InTurn); err != nil && ctx.Err() == nil {
 		e.Logger.Warn("the fastest engine is not trusted alone, so samples take several times as long without a --runner", "reason", err)
 	}
 	config := e.RunnerConfig

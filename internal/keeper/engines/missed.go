@@ -92,3 +92,7 @@ type NoStore struct{}
 func (NoStore) Load([32]byte) ([]puzzle.Unit, error) { return nil, nil }
 
 func (NoStore) Add([32]byte, puzzle.Unit) error { return nil }
+
+func (NoStore) LoadTrial([32]byte) ([]byte, error) { return nil, nil }
+
+func (NoStore) SaveTrial([32]byte, []byte) error { return nil }

@@ -1,4 +1,4 @@
-// Package misses keeps, in a host's or a keeper's folder, the units on which one of its engines was outvoted.
+// Package misses keeps, in a host's or a keeper's folder, the units on which one of its engines was outvoted, and the engines' trials.
 package misses
 
 import (
@@ -29,7 +29,7 @@ type File struct {
 
 // Load returns a module's units. It passes over a damaged line, which costs at most the finding of that bug again.
 func (f *File) Load(module [32]byte) (units []puzzle.Unit, _ error) {
-	lines, err := f.lines()
+	lines, err := f.lines(Name)
 	for _, line := range lines {
 		var hash, job []byte
 		var index uint64
@@ -45,7 +45,7 @@ func (f *File) Load(module [32]byte) (units []puzzle.Unit, _ error) {
 func (f *File) Add(module [32]byte, unit puzzle.Unit) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	lines, err := f.lines()
+	lines, err := f.lines(Name)
 	if err != nil {
 		return err
 	}
@@ -54,8 +54,8 @@ func (f *File) Add(module [32]byte, unit puzzle.Unit) error {
 	return disk.WriteFile(f.Dir, Name, []byte(fmt.Sprintf(lineFormat, module, unit.Job, unit.Index)+kept))
 }
 
-func (f *File) lines() ([]string, error) {
-	text, err := disk.ReadFile(f.Dir, Name)
+func (f *File) lines(name string) ([]string, error) {
+	text, err := disk.ReadFile(f.Dir, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

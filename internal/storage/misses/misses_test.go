@@ -28,3 +28,22 @@ func TestTheNewestUnitsOfEachModuleAreKeptBesideDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNewestTrialsAreKeptAndNoneThatIsDamaged(t *testing.T) {
+	f := &File{Dir: memdisk.New()}
+	for n := range byte(2 * (mostTrials + 1)) {
+		if err := f.SaveTrial([32]byte{n / 2}, []byte{n, n, n}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	text, _ := disk.ReadFile(f.Dir, TrialsName)
+	text[len(text)-2] ^= 1
+	if err := disk.WriteFile(f.Dir, TrialsName, text); err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[byte][]byte{0: nil, 1: nil, 2: {5, 5, 5}} {
+		if got, err := f.LoadTrial([32]byte{name}); err != nil || !slices.Equal(got, want) {
+			t.Errorf("trial %d is %v, want %v (%v)", name, got, want, err)
+		}
+	}
+}
