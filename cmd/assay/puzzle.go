@@ -10,6 +10,7 @@ import (
 
 	"al.essio.dev/pkg/shellescape"
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator/puzzlecheck"
@@ -17,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/runner"
+	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
 
@@ -35,7 +37,7 @@ func puzzleCheckCommand() *cobra.Command {
 		Long: `Checks that a module is valid and repeatable, and that its outputs depend on the job and the unit.
 It needs no network. Exits with 1 if the module or its runner should not be used.`,
 		Example: `  assay puzzle check matmul.wasm
-  assay puzzle check matmul.wasm --runner ./matmul --network-cores 500`,
+  assay puzzle check matmul.wasm --runner ./matmul --network-cores 500 --hosts 25`,
 		Args: cobra.ExactArgs(1),
 	}
 	// defaultNetworkCores is about what the default settings are sized for.
@@ -44,11 +46,15 @@ It needs no network. Exits with 1 if the module or its runner should not be used
 	cmd.Flags().Uint32Var(&options.Cost, "cost", 0, "try this cost (default the one at which a unit takes about 1 ms)")
 	cmd.Flags().DurationVar(&options.Work, "work", time.Duration(protocol.DefaultParams().GetWorkMs())*time.Millisecond, "the network's work phase")
 	cmd.Flags().Uint32Var(&options.NetworkCores, "network-cores", defaultNetworkCores, "how many cores all hosts will have together")
+	cmd.Flags().Uint32Var(&options.Hosts, "hosts", 0, "how many hosts share those cores (default half as many as the cores)")
 	program := cmd.Flags().String("runner", "", "also try this `program`, with any arguments after spaces, against the module")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if options.Work <= 0 || options.NetworkCores == 0 {
 			return errors.New("--work and --network-cores must be above 0")
+		}
+		if options.Hosts > options.NetworkCores {
+			return fmt.Errorf("%d hosts have more than %d cores: give --network-cores", options.Hosts, options.NetworkCores)
 		}
 		binary, err := load.ReadFile(args[0])
 		if err != nil {
@@ -116,16 +122,33 @@ func printPuzzleReport(out io.Writer, path string, r puzzlecheck.Report, options
 	}
 	fmt.Fprintf(w, "\nAt cost %d, one core scores about %d in %v, and checks a bonded sample in %.1f ms.\n",
 		r.Advice.Cost, r.Advice.CoreScore, options.Work, 1000*r.SampleSeconds)
-	fmt.Fprintf(w, "For hosts with %d cores in all, use six keepers of %d cores, and:\n\n", options.NetworkCores, r.Advice.KeeperCores)
-	fmt.Fprintf(w, "  --puzzle %s --cost %d --min-score %d --max-claims %d --fee %d\n",
-		shellescape.Quote(path), r.Advice.Cost, r.Advice.MinScore, r.Advice.MaxClaims, r.Advice.Fee)
+	trial := time.Duration(trust.TrialUnits * r.SampleSeconds * float64(time.Second))
+	fmt.Fprintf(w, "Each machine's trial takes %v of one core, in spare time. Until it ends, every sample takes as long as a bonded one.\n", trial.Round(time.Second))
+	printSettings(w, path, r.Advice, options)
 	if r.Runner != nil {
-		fmt.Fprintln(w, "\nThat needs every keeper to run with this --runner. If they will not, check again without it.")
+		fmt.Fprintln(w, "\nThat needs every keeper to run with this --runner, and every checker. If they will not, check again without it.")
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintf(w, "\nWarning: %s\n", warning)
 	}
 	return w.Flush()
+}
+
+func printSettings(w io.Writer, path string, s *puzzlecheck.Settings, options puzzlecheck.Options) {
+	checkers := "no checkers"
+	if s.Checkers > 0 {
+		checkers = english.Plural(int(s.Checkers), "such checker", "") + " for each"
+	}
+	fmt.Fprintf(w, "For hosts with %d cores in all, use six keepers of %d cores, %s, and:\n\n", options.NetworkCores, puzzlecheck.MachineCores, checkers)
+	fmt.Fprintf(w, "  --puzzle %s --cost %d --min-score %d --max-claims %d --fee %d", shellescape.Quote(path), s.Cost, s.MinScore, s.MaxClaims, s.Fee)
+	defaults := protocol.DefaultParams()
+	if options.Work.Milliseconds() != defaults.GetWorkMs() {
+		fmt.Fprintf(w, " --work %v", options.Work)
+	}
+	if s.ValidationMs != defaults.GetValidationMs() {
+		fmt.Fprintf(w, " --validation %v", time.Duration(s.ValidationMs)*time.Millisecond)
+	}
+	fmt.Fprintln(w)
 }
 
 func puzzleServeCommand() *cobra.Command {

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/operator/puzzlecheck"
 	"kestrelgrid.example/assay/internal/support/testmode"
@@ -28,6 +29,14 @@ func TestPuzzleCheckPrintsTheSettingsToUse(t *testing.T) {
 	}
 }
 
+func TestTheAdviceNamesCheckersAndWindowsThatAreNotTheDefault(t *testing.T) {
+	var out strings.Builder
+	printSettings(&out, "m.wasm", &puzzlecheck.Settings{Checkers: 7, ValidationMs: 1_080_000}, puzzlecheck.Options{Work: time.Minute})
+	if text := out.String(); !strings.Contains(text, "7 such checkers for each") || !strings.HasSuffix(text, " --work 1m0s --validation 18m0s\n") {
+		t.Errorf("got %q", text)
+	}
+}
+
 func TestPuzzleCheckTellsAnUnfitModuleFromBadInput(t *testing.T) {
 	out, err := outputOf(puzzleCheckCommand(), testModules+"traps.wasm", "--json")
 	var report puzzlecheck.Report
@@ -37,7 +46,7 @@ func TestPuzzleCheckTellsAnUnfitModuleFromBadInput(t *testing.T) {
 	if exitCode(err) != exitBadAnswer || !report.Valid || report.Sound || !strings.Contains(report.Problem, "trapped") {
 		t.Errorf("got %+v, %v", report, err)
 	}
-	for _, args := range [][]string{{"missing.wasm"}, {exampleModule, "--runner", "./missing"}, {exampleModule, "--network-cores", "0"}} {
+	for _, args := range [][]string{{"missing.wasm"}, {exampleModule, "--runner", "./missing"}, {exampleModule, "--network-cores", "0"}, {exampleModule, "--hosts", "10001"}} {
 		if _, err := outputOf(puzzleCheckCommand(), args...); err == nil || exitCode(err) != exitBadInput {
 			t.Errorf("%v gives %v", args, err)
 		}

@@ -1,12 +1,14 @@
 package puzzlecheck
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"time"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/keeper/checks"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -16,14 +18,13 @@ import (
 
 // The sizing of docs/security.md.
 const (
-	// keepers are those of six that work while one is down.
-	keepers = 5
-	// usualCores is what each keeper has unless it needs more. It leaves one for other work than samples.
-	usualCores = 8
-	// checkingSeconds is the time that keepers have for samples, with the default validation and escalation windows.
-	checkingSeconds = 1125
+	keepers = 6
+	// MachineCores is what a keeper or a checker has. A keeper leaves one for other work than samples.
+	MachineCores = 8
 	// The minimum score is at most this share of one core's, so that its second early post counts.
 	highestMinimum = 2.0 / 3
+	// committeeSamples is what a claim's first committee runs.
+	committeeSamples = committee.Slots * vote.Window
 )
 
 // Settings are what a network should be given with the module.
@@ -35,46 +36,65 @@ type Settings struct {
 	Fee uint64 `json:"fee"`
 	// CoreScore is what one core scores in a work phase, with the module.
 	CoreScore uint64 `json:"core_score"`
-	// KeeperCores is what each of five keepers needs to run all samples of MaxClaims claims within the period.
+	// KeeperCores is what each keeper needs to run all samples of MaxClaims claims within the period, with one of six down.
 	KeeperCores uint32 `json:"keeper_cores"`
+	// Checkers is how many machines give each keeper those, if it and they have [MachineCores].
+	Checkers uint32 `json:"checkers_for_each_keeper"`
+	// ValidationMs is the default, unless hosts need longer for their checks.
+	ValidationMs int64 `json:"validation_ms"`
 }
 
-// Advise gives the list a place for every claim that work can make, so that dust displaces nobody, and keepers the cores to check
-// a full list alone. At worst, half of all cores claim one by one, and the other half split their work into claims of the minimum.
+// Advise gives the list a place for every claim that work can make, so that dust displaces nobody. Validators get the time for those, and
+// keepers the cores to check a full list alone. At worst, half of all cores split their work into claims of the minimum, beside the hosts.
 // journal/dust.md has the reasons.
 func Advise(unit Timing, sampleSeconds float64, runner *Speedup, options Options) *Settings {
 	speedup := 1.0
 	if runner != nil {
 		speedup = max(runner.Factor, 1)
 	}
-	coreScore, halfCores := options.Work.Seconds()/unit.Seconds, float64(options.NetworkCores)/2
-	dustUnits := halfCores * coreScore * speedup
+	params, cores := protocol.DefaultParams(), float64(options.NetworkCores)
+	hosts := cmp.Or(float64(options.Hosts), cores/2)
+	coreScore := options.Work.Seconds() / unit.Seconds
+	dustUnits := cores / 2 * coreScore * speedup
 	// minimumFor returns the lowest minimum score at which there are no more than so many claims.
-	minimumFor := func(claims float64) float64 { return dustUnits / max(claims-halfCores, 1) }
+	minimumFor := func(claims float64) float64 { return dustUnits / max(claims-hosts, 1) }
 
-	claimSeconds := puzzle.Samples * vote.MeanSample(unit.Seconds/speedup, sampleSeconds)
-	usualClaims := math.Floor(keepers * (usualCores - 1) * checkingSeconds / claimSeconds)
-	least := min(powerOfTwoAbove(minimumFor(usualClaims)), math.Floor(highestMinimum*coreScore))
-	if halfCores < protocol.MaxClaims {
+	sample := vote.MeanSample(unit.Seconds/speedup, sampleSeconds)
+	keeperCores := func(claims float64) float64 { return checks.CoresNeeded(params, keepers, claims, seconds(sample)) }
+	// A host of one core checks its own claim first, with no runner. Duties go by weight, so each claim gives every core as much to do.
+	own, dutyAClaim := puzzle.Samples*vote.MeanSample(unit.Seconds, sampleSeconds), committeeSamples*sample/cores
+	window := time.Duration(params.GetValidationMs()) * time.Millisecond
+	usualClaims := math.Floor((MachineCores - 1) / keeperCores(1))
+	least := powerOfTwoAbove(minimumFor(min(usualClaims, (window.Seconds()-own)/dutyAClaim)))
+	least = min(max(least, puzzle.Samples), math.Floor(highestMinimum*coreScore))
+	if hosts < protocol.MaxClaims {
 		least = max(least, math.Ceil(minimumFor(protocol.MaxClaims)))
 	}
+	params.MinScore = uint64(min(max(least, 1), puzzle.MaxScore))
 
-	params := protocol.DefaultParams()
-	params.MinScore = uint64(min(max(least, puzzle.Samples), puzzle.MaxScore))
-	claims := math.Ceil(halfCores + dustUnits/float64(params.GetMinScore()))
-	claims = min(max(claims, min(usualClaims, float64(params.GetMaxClaims()))), protocol.MaxClaims)
+	claims := min(math.Ceil(hosts+dustUnits/float64(params.GetMinScore())), protocol.MaxClaims)
+	// The hosts' own claims must fit half the window, as `assay host test` asks.
+	needed := seconds(max(own+claims*dutyAClaim, 2*min(hosts, claims)*dutyAClaim))
+	params.ValidationMs = max(window, (needed + time.Minute - 1).Truncate(time.Minute)).Milliseconds()
+	claims = max(claims, min(usualClaims, float64(params.GetMaxClaims())))
+	each := max(uint32(math.Ceil(keeperCores(claims)))+1, MachineCores)
 	return &Settings{
 		Cost: unit.Cost, MinScore: params.GetMinScore(), MaxClaims: uint32(claims), Fee: protocol.DefaultFee(params), CoreScore: uint64(coreScore),
-		KeeperCores: max(uint32(math.Ceil(claims*claimSeconds/checkingSeconds/keepers))+1, usualCores),
+		KeeperCores: each, Checkers: (each - 1) / MachineCores, ValidationMs: params.GetValidationMs(),
 	}
 }
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 func powerOfTwoAbove(x float64) float64 { return math.Exp2(math.Ceil(math.Log2(x))) }
 
 func (r *Report) warn(results []wasm.Result) {
 	warn := func(format string, args ...any) { r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...)) }
-	if r.Advice.KeeperCores > usualCores {
-		warn("With keepers of fewer than %d cores, a cartel that splits its work and casts no vote can make epochs late.", r.Advice.KeeperCores)
+	if r.Advice.Checkers > 0 {
+		warn("If a keeper and its checkers have fewer than %d cores together, a cartel that splits its work and casts no vote can make epochs late.", r.Advice.KeeperCores)
+	}
+	if r.Advice.CoreScore < puzzle.Samples {
+		warn("Scores and weights are whole units, so rounding costs a host of one core over 1%% of its pay. Lengthen --work or lower --cost.")
 	}
 	if r.Advice.MaxClaims == protocol.MaxClaims && r.Advice.CoreScore >= r.Advice.MinScore {
 		warn("The list of claims is as long as it can be, so the smallest hosts may find no place.")
@@ -106,12 +126,14 @@ func WindowWarning(ctx context.Context, module *wasm.Module, p *pb.Params) (stri
 		return "", err
 	}
 	sample := vote.MeanSample(unit.Seconds, confirmed.Seconds)
-	needed := time.Duration(sample * committee.Slots * vote.Window * float64(time.Second))
-	if window := time.Duration(p.GetValidationMs()) * time.Millisecond; needed <= window/2 {
+	needed := seconds(sample * committeeSamples)
+	halfWindow := time.Duration(p.GetValidationMs()) * time.Millisecond / 2
+	if needed <= halfWindow {
 		return "", nil
 	}
 	return fmt.Sprintf("A sample takes %.1f ms to check here, so an average host's checks take one core %v, which is over half the validation window. "+
-		"Hosts that are late lose pay: lower --cost or lengthen --validation.", 1000*sample, needed.Round(time.Second)), nil
+		"Unless hosts have %d cores on average, they may be late and lose pay: then lower --cost or lengthen --validation.",
+		1000*sample, needed.Round(time.Second), int64(needed/max(halfWindow, 1))+1), nil
 }
 
 // growthPower returns the power of the cost by which steps grow between the two highest costs.

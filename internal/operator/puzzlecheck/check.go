@@ -19,6 +19,8 @@ type Options struct {
 	Work time.Duration
 	// NetworkCores is how many cores like this machine's all hosts have together.
 	NetworkCores uint32
+	// Hosts is how many there are. With 0, half of the cores are a host each.
+	Hosts uint32
 	// Runner, if set, is a program to try against the module, with its arguments.
 	Runner []string
 }

@@ -11,6 +11,8 @@ import (
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 )
 
+const tenMinutes = 600_000
+
 var usual = Options{Work: 10 * time.Minute, NetworkCores: 10_000}
 
 func TestEachProblemIsNamed(t *testing.T) {
@@ -68,17 +70,34 @@ func TestAdviceFollowsTheNetworksSize(t *testing.T) {
 		got  *Settings
 		want Settings
 	}{
-		{Advise(unit, 0.025, nil, small), Settings{7, 128, 200_000, 125, 60_000, 8}},
-		{Advise(unit, 0.025, nil, usual), Settings{7, 1 << 14, 200_000, 16_000, 600_000, 8}},
-		{Advise(unit, 0.064, nil, usual), Settings{7, 1 << 15, 155_019, 16_000, 600_000, 8}},
-		{Advise(unit, 0.025, &Speedup{Factor: 8}, usual), Settings{7, 1 << 16, 371_211, 16_000, 600_000, 8}},
-		{Advise(unit, 0.025, nil, large), Settings{7, 400_000, 1_000_000, 16_000, 600_000, 33}},
-		{Advise(unit, 0.025, nil, largeAndBrief), Settings{7, 40_000, 1_000_000, 16_000, 60_000, 33}},
+		{Advise(unit, 0.025, nil, small), Settings{7, 128, 184_090, 125, 60_000, 8, 0, tenMinutes}},
+		{Advise(unit, 0.025, nil, usual), Settings{7, 1 << 15, 184_090, 16_000, 600_000, 8, 0, tenMinutes}},
+		{Advise(unit, 0.064, nil, usual), Settings{7, 1 << 15, 127_559, 16_000, 600_000, 8, 0, tenMinutes}},
+		{Advise(unit, 0.025, &Speedup{Factor: 8}, usual), Settings{7, 1 << 16, 371_211, 16_000, 600_000, 8, 0, tenMinutes}},
+		{Advise(unit, 0.025, nil, large), Settings{7, 400_000, 1_000_000, 16_000, 600_000, 40, 4, tenMinutes}},
+		{Advise(unit, 0.025, nil, largeAndBrief), Settings{7, 40_000, 1_000_000, 16_000, 60_000, 40, 4, tenMinutes}},
 		// One core reaches this with the runner.
-		{Advise(unit, 0.025, &Speedup{Factor: 8}, large), Settings{7, 2_960_332, 1 << 20, 16_000, 600_000, 14}},
+		{Advise(unit, 0.025, &Speedup{Factor: 8}, large), Settings{7, 2_960_332, 1 << 20, 16_000, 600_000, 16, 1, tenMinutes}},
 	} {
 		if *c.got != c.want {
 			t.Errorf("got %+v, want %+v", *c.got, c.want)
+		}
+	}
+}
+
+func TestAdviceForCostlyUnitsLetsOneCoreClaimAndValidatorsFinish(t *testing.T) {
+	advise := func(seconds float64, work time.Duration, cores, hosts uint32) Settings {
+		return *Advise(Timing{Cost: 7, Seconds: seconds}, 9*seconds, nil, Options{Work: work, NetworkCores: cores, Hosts: hosts})
+	}
+	for _, c := range [][2]Settings{
+		{advise(0.4, 10*time.Minute, 200, 25), {7, 1000, 562, 976, 1500, 8, 0, tenMinutes}},
+		{advise(0.4, time.Minute, 200, 25), {7, 100, 562, 97, 150, 8, 0, tenMinutes}},
+		{advise(0.4, 10*time.Minute, 25, 25), {7, 1000, 562, 976, 1500, 8, 0, 18 * 60_000}},
+		{advise(0.07, time.Minute, 32_000, 4000), {7, 571, 28_019, 557, 857, 63, 7, tenMinutes}},
+		{advise(0.01, time.Minute, 160_000, 20_000), {7, 4000, 140_000, 3906, 6000, 45, 5, tenMinutes}},
+	} {
+		if c[0] != c[1] {
+			t.Errorf("got %+v, want %+v", c[0], c[1])
 		}
 	}
 }
@@ -90,10 +109,13 @@ func TestWarningsComeOnlyWhenDue(t *testing.T) {
 		r.warn([]wasm.Result{{Steps: otherSteps}})
 		return fmt.Sprint(r.Warnings)
 	}
+	crowded := Report{Advice: Advise(Timing{Seconds: 0.001}, 0.025, &Speedup{Factor: 8}, Options{Work: time.Minute, NetworkCores: 800_000})}
+	crowded.warn(nil)
 	for want, got := range map[string]string{
+		"needs 5 cores": fmt.Sprint(crowded.Warnings),
 		"[]":            warnings(0.001, 190, 110),
-		"than 37 cores": warnings(0.1, 190, 110),
-		"needs 3 cores": warnings(10, 190, 110),
+		"than 44 cores": warnings(0.1, 190, 110),
+		"whole units":   warnings(10, 190, 110),
 		"the power 3.0": warnings(0.001, 800, 110),
 		"100 to 900":    warnings(0.001, 190, 900),
 	} {
