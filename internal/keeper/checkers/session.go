@@ -49,7 +49,9 @@ func (s *session) prepare(puzzles []*pb.ClassPuzzle) {
 		s.modules[params.GetPuzzle()] = p.GetModule()
 		own := engines.Engines{
 			Runner: &s.runner, RunnerConfig: s.Runner, RunnerClass: s.RunnerClass, Missed: &s.missed, Logger: s.Logger,
-			InTurn: func(ctx context.Context, unit func() error) error { return s.onACore(ctx, params, unit) },
+			InTurn: func(ctx context.Context, unit func(context.Context) error) error {
+				return s.onACore(ctx, params, func() error { return unit(ctx) })
+			},
 		}
 		s.tasks.Go(func() {
 			compiled, err := s.Modules.Module(ctx, params.GetPuzzle(), load.From(p.GetModule()))
