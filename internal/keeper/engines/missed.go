@@ -89,10 +89,14 @@ func (m *Missed) remember(ctx context.Context, module trust.Module, runner *trus
 // NoStore keeps nothing.
 type NoStore struct{}
 
+// Load finds no unit.
 func (NoStore) Load([32]byte) ([]puzzle.Unit, error) { return nil, nil }
 
+// Add drops a unit.
 func (NoStore) Add([32]byte, puzzle.Unit) error { return nil }
 
+// LoadTrial finds no trial.
 func (NoStore) LoadTrial([32]byte) ([]byte, error) { return nil, nil }
 
+// SaveTrial drops a trial.
 func (NoStore) SaveTrial([32]byte, []byte) error { return nil }

@@ -8,8 +8,10 @@ package meter
 
 // The limits on a unit. They decide outputs, so they can never change.
 const (
-	// MaxSteps is the most steps, and MaxLongSteps the most in a module that exports [ExportLongUnit].
-	MaxSteps, MaxLongSteps = 1_000_000_000, 10_000_000_000
+	// MaxSteps is the most steps.
+	MaxSteps = 1_000_000_000
+	// MaxLongSteps takes its place in a module that exports [ExportLongUnit].
+	MaxLongSteps = 10_000_000_000
 	// MaxPages is the most memory, in pages of 64 KiB.
 	MaxPages = 1024
 	// PageSize is the bytes of one page.
