@@ -18,7 +18,6 @@ import (
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/runner"
-	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
 
@@ -122,8 +121,7 @@ func printPuzzleReport(out io.Writer, path string, r puzzlecheck.Report, options
 	}
 	fmt.Fprintf(w, "\nAt cost %d, one core scores about %d in %v, and checks a bonded sample in %.1f ms.\n",
 		r.Advice.Cost, r.Advice.CoreScore, options.Work, 1000*r.SampleSeconds)
-	trial := time.Duration(trust.TrialUnits * r.SampleSeconds * float64(time.Second))
-	fmt.Fprintf(w, "Each machine's trial takes %v of one core, in spare time. Until it ends, every sample takes as long as a bonded one.\n", trial.Round(time.Second))
+	fmt.Fprintf(w, "Each machine's trial takes %v of one core, in spare time. Until it ends, every sample takes as long as a bonded one.\n", r.TrialTime())
 	printSettings(w, path, r.Advice, options)
 	if r.Runner != nil {
 		fmt.Fprintln(w, "\nThat needs every keeper to run with this --runner, and every checker. If they will not, check again without it.")

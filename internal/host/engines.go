@@ -36,8 +36,12 @@ func (t *term) tryEngine() {
 	defer close(t.engineTried)
 	p, err := t.host.loadPuzzle(t.ctx, t.params())
 	if err == nil {
+		left := trust.Left(p)
 		go t.rememberMisses(p.(trust.Module))
 		err = t.host.config.Pool.try(t.ctx, p)
+		if err == nil && left > 0 {
+			t.log.Info("the fastest engine has passed its trial")
+		}
 	}
 	if err != nil && t.ctx.Err() == nil {
 		t.log.Warn("the fastest engine is not trusted alone", "why", err, "advice", adviceTwoEngines)

@@ -12,6 +12,7 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/puzzle/wasm"
 	"kestrelgrid.example/assay/vote"
 )
@@ -53,7 +54,7 @@ func Advise(unit Timing, sampleSeconds float64, runner *Speedup, options Options
 		speedup = max(runner.Factor, 1)
 	}
 	params, cores := protocol.DefaultParams(), float64(options.NetworkCores)
-	hosts := cmp.Or(float64(options.Hosts), cores/2)
+	hosts := options.hosts()
 	coreScore := options.Work.Seconds() / unit.Seconds
 	dustUnits := cores / 2 * coreScore * speedup
 	// minimumFor returns the lowest minimum score at which there are no more than so many claims.
@@ -81,6 +82,22 @@ func Advise(unit Timing, sampleSeconds float64, runner *Speedup, options Options
 	return &Settings{
 		Cost: unit.Cost, MinScore: params.GetMinScore(), MaxClaims: uint32(claims), Fee: protocol.DefaultFee(params), CoreScore: uint64(coreScore),
 		KeeperCores: each, Checkers: (each - 1) / MachineCores, ValidationMs: params.GetValidationMs(),
+	}
+}
+
+func (o Options) hosts() float64 { return cmp.Or(float64(o.Hosts), float64(o.NetworkCores)/2) }
+
+// TrialTime returns how long an engine's trial takes one core.
+func (r *Report) TrialTime() time.Duration {
+	return seconds(trust.TrialUnits * r.SampleSeconds).Round(time.Second)
+}
+
+// warnOfTrials says so if hosts that have not had their trials, and run every sample in two engines, would miss the window.
+func (r *Report) warnOfTrials(options Options) {
+	duty := seconds(options.hosts() * committeeSamples * r.SampleSeconds / float64(options.NetworkCores))
+	if duty.Milliseconds() > r.Advice.ValidationMs {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("Until its trial ends, a host is too slow for its checks, and loses up to a fifth of its pay. "+
+			"So before the first epoch with this module, hold the network while hosts run, for %v divided by the smallest one's cores.", r.TrialTime()))
 	}
 }
 

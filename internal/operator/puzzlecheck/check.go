@@ -106,5 +106,6 @@ func (r *Report) fill(ctx context.Context, binary []byte, options Options) error
 	}
 	r.Advice = Advise(r.Unit, r.SampleSeconds, r.Runner, options)
 	r.warn(results)
+	r.warnOfTrials(options)
 	return nil
 }

@@ -125,6 +125,17 @@ func TestWarningsComeOnlyWhenDue(t *testing.T) {
 	}
 }
 
+func TestHostsOfFewCoresAreToldToHaveTheirTrialsFirst(t *testing.T) {
+	for cores, want := range map[uint32]bool{100: true, 200: false} {
+		r, options := Report{SampleSeconds: 3.6}, Options{Work: time.Minute, NetworkCores: cores, Hosts: 25}
+		r.Advice = Advise(Timing{Seconds: 0.4}, r.SampleSeconds, nil, options)
+		r.warnOfTrials(options)
+		if strings.Contains(fmt.Sprint(r.Warnings), "for 1h1m26s") != want {
+			t.Errorf("with %d cores the warnings are %q", cores, r.Warnings)
+		}
+	}
+}
+
 func TestOutputsThatAreEasyToGuessAreRefused(t *testing.T) {
 	results := make([]wasm.Result, 300)
 	for i := range results {
