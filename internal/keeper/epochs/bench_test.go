@@ -1,14 +1,21 @@
 package epochs
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/proof/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -64,4 +71,32 @@ func payEvery(before *pb.Checkpoint, step int) *pb.Checkpoint {
 		after.Accounts = append(after.Accounts, a)
 	}
 	return after
+}
+
+// BenchmarkWeights times what 100,000 rows of weights add to the packing of an index, and reports their bytes in it.
+// One host in ten is a machine of one of a hundred owners.
+func BenchmarkWeights(b *testing.B) {
+	const hosts = 100_000
+	random, rows := rand.New(rand.NewPCG(1, 1)), make([]*pb.WeightRow, hosts)
+	keyOf := func(n int) []byte { return new(sha256.Sum256(fmt.Append(nil, n)))[:] }
+	for i := range rows {
+		rows[i] = &pb.WeightRow{Key: keyOf(i), Name: fmt.Sprint("host-", i), Pace: random.Uint64N(1e6), Weight: random.Uint64N(1e6)}
+		if i%10 == 0 {
+			rows[i].Owner = keyOf(-i % 1000)
+		}
+	}
+	slices.SortFunc(rows, func(a, b *pb.WeightRow) int { return bytes.Compare(a.GetKey(), b.GetKey()) })
+	var keys []byte
+	for _, row := range rows {
+		keys = append(keys, row.GetKey()...)
+	}
+	table, index := weights.NewTable(new(pb.WeightsHead), rows), archive.File{Epoch: 1, Part: archive.Index}
+	for b.Loop() {
+		dir := memdisk.New()
+		begun := get(archive.View(dir).BeginPacked(1, map[archive.Part]*archive.Packing{archive.Index: {Keys: keys}}))
+		w := &writer{Writer: begun, putRow: begun.Put}
+		w.putWeights(table)
+		get(0, cmp.Or(w.err, w.Commit()))
+		b.ReportMetric(float64(get(get(dir.Open(index.Name())).Size())-int64(len(keys)))/hosts, "B/row")
+	}
 }

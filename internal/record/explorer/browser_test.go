@@ -362,7 +362,7 @@ func TestBrowserWorksOutOddsByKeyboardWithScriptsOff(t *testing.T) {
 }
 
 func TestTheScriptPassesTheTypeChecker(t *testing.T) {
-	check := exec.Command("tsc", "--noEmit", "--allowJs", "--checkJs", "--strict", "--target", "es2022", "--module", "es2022", "assets/live.js")
+	check := exec.Command("tsc", "--noEmit", "--allowJs", "--checkJs", "--strict", "--target", "es2022", "--module", "es2022", "assets/live.js", "assets/weights.js")
 	if out, err := check.CombinedOutput(); err != nil {
 		t.Fatalf("tsc: %v\n%s", err, out)
 	}
