@@ -23,18 +23,14 @@ const WeightsPeerPath = "/cosign-weights/1"
 type Weights interface {
 	// Head returns that of a settled epoch. A quorum confirms that an epoch is not settled.
 	Head(ctx context.Context, epoch uint64) (*pb.WeightsHead, error)
-	// SettledAfter waits until a later epoch than the given one is settled, and returns the last that is. It fails once ctx ends.
-	SettledAfter(ctx context.Context, epoch uint64) (uint64, error)
+	// SettledAfter waits until a later epoch than the given one is settled, and returns the last that is. Once ctx has ended it returns 0.
+	SettledAfter(ctx context.Context, epoch uint64) uint64
 }
 
 // SignSettlements has a majority sign the weights that each settlement leaves, until ctx ends.
 // So a proof needs no other keeper. What this misses is signed when a client first asks for it.
 func (p *Prover) SignSettlements(ctx context.Context) error {
-	for epoch := uint64(0); ; {
-		var stopped error
-		if epoch, stopped = p.Weights.SettledAfter(ctx, epoch); stopped != nil {
-			return nil
-		}
+	for epoch := p.Weights.SettledAfter(ctx, 0); epoch > 0; epoch = p.Weights.SettledAfter(ctx, epoch) {
 		head, err := p.Weights.Head(ctx, epoch)
 		if err == nil {
 			_, err = p.weightsSignature(ctx, &pb.SignedWeights{Head: head})
@@ -43,6 +39,7 @@ func (p *Prover) SignSettlements(ctx context.Context) error {
 			p.Logger.Debug("the weights are not signed yet", "epoch", epoch, "reason", err)
 		}
 	}
+	return nil
 }
 
 // SignWeights gives a head of this keeper's own the signature of a majority.

@@ -19,7 +19,7 @@ func (weight oneRow) Head(_ context.Context, epoch uint64) (*pb.WeightsHead, err
 	return weight.table(epoch).Head, nil
 }
 
-func (oneRow) SettledAfter(context.Context, uint64) (uint64, error) { return 0, context.Canceled }
+func (oneRow) SettledAfter(context.Context, uint64) uint64 { return 0 }
 
 func (c *cluster) holdWeights(held ...oneRow) {
 	for i, k := range c.keepers {

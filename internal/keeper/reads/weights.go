@@ -119,16 +119,16 @@ func (w Weights) Head(ctx context.Context, number uint64) (*pb.WeightsHead, erro
 }
 
 // SettledAfter is part of prover.Weights.
-func (w Weights) SettledAfter(ctx context.Context, number uint64) (uint64, error) {
-	for {
+func (w Weights) SettledAfter(ctx context.Context, number uint64) uint64 {
+	for ctx.Err() == nil {
 		revised := w.Latest.OnRevision.Wait()
 		if last := w.Latest.OpenEpoch() - 1; last > number {
-			return last, ctx.Err()
+			return last
 		}
 		select {
 		case <-revised:
 		case <-ctx.Done():
-			return 0, ctx.Err()
 		}
 	}
+	return 0
 }

@@ -362,7 +362,17 @@ func TestBrowserWorksOutOddsByKeyboardWithScriptsOff(t *testing.T) {
 }
 
 func TestTheScriptPassesTheTypeChecker(t *testing.T) {
-	check := exec.Command("tsc", "--noEmit", "--allowJs", "--checkJs", "--strict", "--target", "es2022", "--module", "es2022", "assets/live.js", "assets/weights.js")
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("assets")); err != nil {
+		t.Fatal(err)
+	}
+	// The declarations of the bundle's source stand in for it.
+	declare := exec.Command("tsc", "--declaration", "--emitDeclarationOnly", "--noCheck", "--noResolve", "--outDir", dir, "../../../verifier/src/browser/index.ts")
+	if out, err := declare.CombinedOutput(); err != nil || os.Rename(filepath.Join(dir, "index.d.ts"), filepath.Join(dir, "assay-proof.d.ts")) != nil {
+		t.Fatalf("tsc: %v\n%s", err, out)
+	}
+	check := exec.Command("tsc", "--noEmit", "--allowJs", "--checkJs", "--strict", "--target", "es2022", "--module", "es2022", "live.js", "weights.js")
+	check.Dir = dir
 	if out, err := check.CombinedOutput(); err != nil {
 		t.Fatalf("tsc: %v\n%s", err, out)
 	}
