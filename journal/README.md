@@ -21,6 +21,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Closing notes](closing-notes.md) | A host's last raises go to every keeper, and count if two held them at the deadline. |
 | [Bulletins](bulletins.md) | Every keeper signs what each entry did, so answers and news prove themselves. |
 | [Pushed news](pushed-news.md) | A host hears the epoch from streams, asks two keepers for its standing, and checks nothing afterwards. |
+| [Bans](bans.md) | Claims stop before an epoch begins, weight ends at the settlement, and the peak stays. Every procedure that a ban meets. |
+| [Notices, and a feed from now](notices.md) | New kinds of item go in a second feed, so that programs and cursors of version 6 go on working. |
 | [Short pages of facts](short-pages-of-facts.md) | A keeper that is a moment behind fills its page, and no longer costs a reader a second. |
 | [One way to confirm](one-confirm.md) | One function asks keepers in turn, then all, until enough agree. |
 | [One scheduler owns a call](one-scheduler.md) | One pure state machine in place of five layers of retries, and why a crowd's post waits ten times as long as designed. |

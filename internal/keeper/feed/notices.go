@@ -8,6 +8,7 @@ import (
 )
 
 // Programs of version 6 refuse an item of a new kind, and their cursors count items. So notices are only in a second feed, which has all of the first too.
+// journal/notices.md has the other designs.
 
 // withNotices puts each notice after the facts and lines of its stamp, and before the books.
 func withNotices(items iter.Seq2[*pb.FeedItem, error], notices []*pb.Notice) iter.Seq2[*pb.FeedItem, error] {
