@@ -66,7 +66,7 @@ The first ruling was to put it in the table, with leases, since users look for w
 | in the table | 0 | 124 | 36 s |
 | **excused** | 2,667 | 3.7 | 6 s |
 
-We had reckoned that half of the claims would still get their 86 votes. None did. We did not trace why; only 42% of the slots voted.
+We had reckoned that half of the claims would still get their 86 votes. But after two epochs the hosts that were there had only 36% of their weight, and the absent got all of theirs, so 42% of the slots voted. After a long shadow it would be 67%, which we did not run.
 
 Weight in the table also fades by a fifth an epoch, so after seven hours a latecomer has just the excused weight anyway. And a lease has other meanings: a host with `--rest-when-leased` would have rested for 30 days. So `awaited_until` excuses a host like a pause, until its first accepted claim.
 
