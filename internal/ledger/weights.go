@@ -37,7 +37,7 @@ func (s *state) weightRows() []*pb.WeightRow {
 		}
 		if pace > 0 || a.GetWeight() > 0 {
 			rows = append(rows, &pb.WeightRow{
-				Key: a.GetKey(), Name: a.GetName(), Owner: a.GetOwner(), Signer: a.GetSigner(), Class: class, Pace: pace, Weight: a.GetWeight(),
+				Key: a.GetKey(), Name: a.GetName(), Owner: a.GetOwner(), Signer: a.GetSigner(), Class: class, Pace: pace, Weight: a.GetWeight(), // guard: row-weight
 			})
 		}
 	}

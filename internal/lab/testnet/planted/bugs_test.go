@@ -152,6 +152,9 @@ var bugs = []struct {
 	{"a line has the time at which it is read", "", "P4", "was shown as", []bt.Mutation{
 		bt.Rewrite("line-index", "$line.Index = $place", "$0; $line.Stamp = inject.WallClock()"),
 	}},
+	{"the signed weights are not those that vote", "", "weights", "not that of its last checkpoint", []bt.Mutation{
+		bt.Rewrite("row-weight", "$account.GetWeight()", "$0 + 1"),
+	}},
 	{"a goodbye leaves the bond locked", absent, "P10", "is still locked", []bt.Mutation{
 		bt.Rewrite("lock-bond", "$stays($payout) && $hasWeight", "$payout.GetLeft() || $hasWeight"),
 	}},
