@@ -24,6 +24,8 @@ Version 6's own `assay follow --json`, run beside bans, leases and a change of s
 
 The stored summaries of orders looked enough. They are not: they drop lists of over 16 items, and a lease's last epoch depends on the phase in which it was logged. Nor is there an order when a ban ends by its date, or a goodbye cuts a lease short. So the ledger notes each change as it makes it, and the epoch's index stores those. A test rebuilds all bans, leases and settings from notices alone, and compares them with each checkpoint.
 
+Keeping each notice as a message was a mistake that an existing test caught: a credit and a lease came to hold 341 bytes, over its bound of 300. An order's leases now share one message and take 40 bytes each, and the feed reads notices one by one.
+
 Epochs of earlier rules have none. Keepers of two releases store those, and must sign the same pages.
 
 ## Now

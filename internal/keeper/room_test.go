@@ -49,6 +49,9 @@ func TestTheOperatorsTransfersWaitForTheNextEpochOnceTheyFillTheirMemory(t *test
 	if err := credit(0); err != nil {
 		t.Errorf("a repeat gets %v", err)
 	}
+	if err := give(&pb.Order{Id: "rent", Leases: []*pb.Lease{{Host: c.Hosts[0].Public(), Epochs: 1}}}); pb.ReasonOf(err) != pb.Reason_REASON_OVERLOADED {
+		t.Errorf("a lease gets %v", err)
+	}
 	if err := give(&pb.Order{Id: "revoke", PaymentsKey: []byte{}}); err != nil {
 		t.Errorf("an order with no transfer gets %v", err)
 	}

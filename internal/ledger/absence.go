@@ -47,6 +47,7 @@ func (s *state) needLeasedAccounts(o *pb.Order) error {
 }
 
 func (l *Ledger) lease(o *pb.Order) {
+	notify := l.leaseNotifier(o.GetId())
 	for _, lease := range o.GetLeases() {
 		until := protocol.FirstNotBegun(l.summary) + lease.GetEpochs() - 1
 		host := l.bank.of(lease.GetHost())
@@ -54,7 +55,7 @@ func (l *Ledger) lease(o *pb.Order) {
 		host.changeAbsence(func(a *pb.Absence) {
 			if lease.GetEpochs() > 0 || until < a.GetLeasedUntil() {
 				a.LeasedUntil = until
-				l.notify(o.GetId(), leaseNotice(host, until))
+				notify(host, until)
 			}
 		})
 	}

@@ -146,7 +146,7 @@ type bank struct {
 	booked growing[*pb.Line]
 	orders growing[*pb.OrderSummary]
 	// notices are for the feed, oldest first.
-	notices growing[*pb.Notice]
+	notices growing[notice]
 	// transferring is locked while an order changes balances, so that a View shows all of it or none. No reader takes it twice.
 	// The log waits for its readers, so they may hold it only for a few accounts.
 	transferring sync.RWMutex

@@ -1,19 +1,27 @@
 package epochs
 
 import (
-	"math"
+	"iter"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func (w *writer) putNotices(epoch *ledger.View) {
-	for i, notice := range epoch.Notices() {
-		w.put(numberKey(sectionNotices, uint64(i)), notice)
+	var place uint64
+	for notice := range epoch.Notices(0) {
+		w.put(numberKey(sectionNotices, place), notice)
+		place++
 	}
 }
 
-// Notices returns those of a stored epoch.
-func (s *Store) Notices(number uint64) ([]*pb.Notice, error) {
-	return page[pb.Notice](stored{store: s, number: number}, []byte{sectionNotices}, math.MaxInt)
+// Notices yields those of a stored epoch. An error ends them.
+func (s *Store) Notices(number uint64) iter.Seq2[*pb.Notice, error] {
+	return func(yield func(*pb.Notice, error) bool) {
+		for r, err := range scan[pb.Notice](stored{store: s, number: number}, []byte{sectionNotices}) {
+			if !yield(r.value, err) {
+				return
+			}
+		}
+	}
 }

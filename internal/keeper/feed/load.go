@@ -15,7 +15,7 @@ import (
 type contents struct {
 	facts   []*pb.Fact
 	books   *pb.Books
-	notices []*pb.Notice
+	notices notices
 }
 
 // load puts a settled epoch in order: in memory, or in a file if it is large.
@@ -54,7 +54,7 @@ func (f *Feed) read(number uint64, take func(*pb.Line)) (contents, error) {
 	for key := range keys {
 		settled.EachLine(key, take)
 	}
-	return contents{settled.Facts(), settled.Figures().GetBooks(), andWeights(settled.Notices(), settled.Summary())}, nil
+	return contents{settled.Facts(), settled.Figures().GetBooks(), andWeights(noticesOf(settled, new(int), math.MaxInt64), settled.Summary())}, nil
 }
 
 func (f *Feed) readStored(number uint64, take func(*pb.Line)) (contents, error) {
@@ -70,12 +70,8 @@ func (f *Feed) readStored(number uint64, take func(*pb.Line)) (contents, error) 
 	if err := store.EachLine(number, take); err != nil {
 		return contents{}, err
 	}
-	notices, err := store.Notices(number)
-	if err != nil {
-		return contents{}, err
-	}
 	figures, err := store.Figures(number)
-	return contents{facts, figures.GetBooks(), andWeights(notices, epoch.Summary())}, err
+	return contents{facts, figures.GetBooks(), andWeights(store.Notices(number), epoch.Summary())}, err
 }
 
 // beginningWith ends a settled epoch's items with an error unless they begin with all that it gave while it was open.

@@ -55,9 +55,7 @@ func (o *openEpoch) read(network []byte, view *ledger.View) (_ sequence, open bo
 	o.facts, o.lines = o.facts+len(facts), o.lines+len(booked)
 	items := interleave(facts, o.numbered(booked), nil)
 	if o.withNotices {
-		notices := stampedBefore(view.Notices(), o.notices, view.Now())
-		o.notices += len(notices)
-		items = withNotices(items, notices)
+		items = withNotices(items, noticesOf(view, &o.notices, view.Now()))
 	}
 	err := o.sequence.extend(encode(network, items))
 	if err != nil {
