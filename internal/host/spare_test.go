@@ -2,13 +2,19 @@ package host
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/load"
 	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/puzzle/wasm"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
+	"kestrelgrid.example/assay/vote"
 )
 
 func TestATrialTakesOnlyTheCoresThatEarnNothing(t *testing.T) {
@@ -38,5 +44,31 @@ func TestATrialTakesOnlyTheCoresThatEarnNothing(t *testing.T) {
 		wantUnits("beside a check", 10*(cores-1))
 		check.release()
 		wantUnits("after it", 10*cores)
+	})
+}
+
+func TestAValidatorWithMoreSamplesThanItsTrialHasUnitsFinishesThatFirst(t *testing.T) {
+	testmode.Full(t)
+	synctest.Test(t, func(t *testing.T) {
+		const others = 12
+		weights := append([]uint64{1000 * testScore}, equalWeights(others)...)
+		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: weights, Module: wasmtest.Mix()}))
+		var interpreted atomic.Int64
+		spend := func(ctx context.Context, compiled bool) error {
+			if !compiled {
+				interpreted.Add(1)
+			}
+			return sleep(ctx, 100*time.Microsecond)
+		}
+		pool := NewPool(1)
+		pool.Modules = &load.Cache{Adapt: func(m *wasm.Module) *wasm.Module { return m.Slowed(1, spend) }}
+		r.startFrom(1, honest)
+		r.until(sealed)
+		h := r.start(0, honest, func(c *Config) { c.Pool = pool })
+		r.settle()
+		bonded := int64(others * vote.Spot().Len())
+		if got, samples := interpreted.Load(), h.counters.Samples.Load(); got != trust.TrialUnits+bonded || samples != others*puzzle.Samples {
+			t.Errorf("%d units ran in two engines, for %d samples", got, samples)
+		}
 	})
 }
