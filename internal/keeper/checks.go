@@ -32,7 +32,9 @@ func (k *Keeper) runChecks(ctx context.Context) error {
 		applied := k.latest.OnEntry.Wait()
 		job, wait := k.core.NextJob(k.health.Moment(), &crew, k.checkers.Crews()...)
 		if job != nil {
+			k.jobs.begin()
 			workers.Go(func() error {
+				defer k.jobs.end()
 				k.runJob(ctx, job)
 				job.Release()
 				freed.Send()

@@ -16,14 +16,15 @@ import (
 
 // tryEngines gets the fastest engine ready as soon as each epoch opens, so that no sample waits for its trial.
 func (k *Keeper) tryEngines(ctx context.Context) error {
-	own := engines.Engines{
-		Runner: &k.runner, RunnerConfig: k.config.Runner, RunnerClass: k.config.RunnerClass, Missed: &k.missed, InTurn: k.trials.inTurn, Logger: k.log,
-	}
 	k.inEachEpoch(ctx, func(view *ledger.View) {
 		k.checkers.Announce(view)
 		k.inEachClass(ctx, view.Summary(), func(ctx context.Context, class string) {
 			params := protocol.ClassParams(view.Summary(), class)
 			compiled, _ := k.compile(ctx, view, params.GetPuzzle()) // watchModule reports a failure
+			own := engines.Engines{
+				Runner: &k.runner, RunnerConfig: k.config.Runner, RunnerClass: k.config.RunnerClass, Missed: &k.missed,
+				InTurn: k.jobs.yielding(k.trials.inTurn), Logger: k.log,
+			}
 			if compiled != nil {
 				own.Run(ctx, class, compiled, params.GetCost(), k.workersUnder(params))
 			}

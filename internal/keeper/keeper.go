@@ -131,6 +131,7 @@ type Keeper struct {
 	metrics  *metrics.Metrics
 	runner   trust.Runner
 	trials   trials
+	jobs     jobs
 	missed   engines.Missed
 	checkers *checkers.Pool
 

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/support/headroom"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/load"
+	"kestrelgrid.example/assay/puzzle/trust"
 )
 
 // The samples that are under way may hold one part in sampleMemoryParts of the memory limit. At the least limit, that is one of the largest.
@@ -44,5 +47,37 @@ func (t trials) inTurn(ctx context.Context, work func(context.Context) error) er
 		return work(ctx)
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// jobs counts the jobs of samples that are under way.
+type jobs struct {
+	count   atomic.Int32
+	allDone wake.Signal
+}
+
+func (j *jobs) begin() { j.count.Add(1) }
+
+func (j *jobs) end() {
+	if j.count.Add(-1) == 0 {
+		j.allDone.Fire()
+	}
+}
+
+// yielding returns the turns of one class's trial, which has only one core while there are jobs.
+func (j *jobs) yielding(inTurn trust.InTurn) trust.InTurn {
+	beside := make(chan struct{}, 1)
+	return func(ctx context.Context, unit func(context.Context) error) error {
+		for allDone := j.allDone.Wait(); j.count.Load() > 0; allDone = j.allDone.Wait() {
+			select {
+			case beside <- struct{}{}:
+				defer func() { <-beside }()
+				return inTurn(ctx, unit)
+			case <-allDone:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return inTurn(ctx, unit)
 	}
 }

@@ -54,3 +54,25 @@ func TestTheTrialsOfAllClassesFitAnEighthOfTheMemory(t *testing.T) {
 		}
 	})
 }
+
+func TestATrialHasOneCoreBesideSamplesAndAllOtherwise(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cores = 7
+		var samples jobs
+		var running atomic.Int32
+		inTurn := samples.yielding(newTrials(cores, 16<<30).inTurn)
+		samples.begin()
+		for range cores {
+			go func() {
+				_ = inTurn(t.Context(), func(ctx context.Context) error { running.Add(1); <-ctx.Done(); return nil })
+			}()
+		}
+		synctest.Wait()
+		beside := running.Load()
+		samples.end()
+		synctest.Wait()
+		if beside != 1 || running.Load() != cores {
+			t.Errorf("%d units ran beside samples, and %d after them", beside, running.Load())
+		}
+	})
+}
