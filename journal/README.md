@@ -76,6 +76,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | --- | --- |
 | [Metering a module](module-metering.md) | Steps, stack and NaNs are counted by rewriting it. That costs the example 1 to 8%, by the processor, where wazero's timeout checks cost 230%. |
 | [One engine for a vote](one-engine.md) | Only two of a module's samples carry bonds. The others run in the fastest engine, after a trial of 1,024 units. |
+| [Units of 400 ms](costly-units.md) | The trial takes only spare cores and outlasts a restart, and units outlast a step. Uneven hosts lose 0.3% of their pay, where they lost 21%. |
 | [A faster second engine](faster-second-engine.md) | Threaded assembly makes the interpreter 3 to 5 times as fast. V8 would gain 5% more where a bond rests, and loses on every sample. |
 | [Engines and runners that fail](engines-that-fail.md) | A missed unit is stored, a late runner leaves samples to the module, and Argon2id frees its memory. |
 | [Where a module is kept](module-storage.md) | In the order and in checkpoints, with no store of its own. |

@@ -1,6 +1,6 @@
 # One engine for a vote, two where a bond rests
 
-> **Later:** [Votes cover the bonded samples](bonded-by-votes.md), and keepers run secret ones in two engines.
+> **Later:** [Votes cover the bonded samples](bonded-by-votes.md), and keepers run secret ones in two engines. [The trial takes only spare cores](costly-units.md), and outlasts a restart.
 
 ## The problem
 
