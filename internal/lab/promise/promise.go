@@ -66,7 +66,7 @@ var checkers = []checker{
 	{"P11", "one faulty keeper does no harm", oneFaultyKeeperHarmsNobody, nil, someRuns},
 	{"funds", "accounts and lines add up", fundsAddUp, nil, marketRuns},
 	{"books", "the feed and books balance", booksBalance, nil, marketRuns},
-	{"weights", "proven weights are those that vote", provenWeightsVote, nil, someRuns},
+	{"weights", "the proven weights vote", provenWeightsVote, nil, someRuns},
 	{"orders", "once, whole or never", ordersHappenOnce, nil, marketRuns},
 	{"payouts", "paid once", payoutsHappenOnce, nil, marketRuns},
 	{"cash", "cash waits, and is paid once", cashWaits, nil, someRuns},
