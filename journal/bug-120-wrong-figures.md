@@ -48,4 +48,4 @@ Leaving it all to the client was not tried: that moves on from a keeper with no 
 
 - A new class's reward has no guard against a typo, as its units are its own.
 - An outage between two epochs leaves nothing in either's record that tells it from a hold.
-- `/books` does not plot the time to a verdict, which would take every epoch's facts.
+- `/books` did not plot the time to a verdict, which would take every epoch's facts. Later, an epoch's stored figures got its median and 99th percentile, from rules 7 on, so the plot costs no further read.

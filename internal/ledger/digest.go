@@ -27,10 +27,27 @@ func (v *View) Orders() []*pb.OrderSummary {
 
 // Figures returns the epoch's figures, which while it is open are only its books after the View's entry.
 func (v *View) Figures() *pb.Figures {
-	if v.after != nil {
-		return SettledFigures(v.summary, v.after)
+	if v.after == nil {
+		return &pb.Figures{Books: &pb.Books{Epoch: v.number(), Stamp: v.now, Totals: v.totals.message()}}
 	}
-	return &pb.Figures{Books: &pb.Books{Epoch: v.number(), Stamp: v.now, Totals: v.totals.message()}}
+	figures := SettledFigures(v.summary, v.after)
+	// Figures are stored, and every release must store the same ones.
+	if v.hasRules7() {
+		figures.VerdictTimes = v.verdictTimes()
+	}
+	return figures
+}
+
+// verdictTimes returns nil if there is no verdict. Facts are in order of time.
+func (v *View) verdictTimes() *pb.VerdictTimes {
+	verdicts := slices.DeleteFunc(slices.Clone(v.facts), func(f *pb.Fact) bool { return !protocol.IsVerdict(f.GetOutcome()) })
+	if len(verdicts) == 0 {
+		return nil
+	}
+	within := func(percent int) int64 {
+		return verdicts[(len(verdicts)*percent+99)/100-1].GetStamp() - v.summary.GetSealedAt()
+	}
+	return &pb.VerdictTimes{MedianMs: within(50), P99Ms: within(99)}
 }
 
 // SettledFigures returns the figures of an epoch of any rules, given the checkpoint that it ended in.

@@ -3,6 +3,7 @@ package explorer
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -39,6 +40,21 @@ func TestTheBooksArePlottedAndHostsRanked(t *testing.T) {
 	s.expect("/epochs/2/ranking?by=weight", http.StatusOK, "host-0 1 of 4 25%")
 	s.expect("/epochs/2/ranking?by=burnt", http.StatusOK, "No host has a burnt bond")
 	s.expect("/epochs/2/ranking?by=luck", http.StatusBadRequest)
+}
+
+func TestTheBooksPlotTheTimesThatEachEpochsOwnPageGives(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	s := newSite(t, keepertest.Options{Hosts: 12})
+	s.playTroubled(12)
+	s.RunTo(3, pb.Phase_PHASE_WORK)
+	s.expect("/epochs/1", http.StatusOK, "Time to verdict")
+	own := regexp.MustCompile(`Time to verdict median (.+?) · 99% (.+?) ·`).FindStringSubmatch(textOf(s.fetch("/epochs/1")))
+	if own == nil || own[1] == own[2] {
+		t.Fatalf("the epoch's page gives the times %q", own)
+	}
+	s.expect("/books?to=1", http.StatusOK, "Time to verdict, median last "+own[1], "Time to verdict, 99% last "+own[2])
+	s.expect("/books?to=2", http.StatusOK, "Time to verdict, 99% last not timed", "Epoch 1 "+own[2]+" Epoch 2 not timed")
 }
 
 func TestAPlotCoversItsEpochsWithFewColumns(t *testing.T) {

@@ -33,9 +33,28 @@ func (p period) mean(sum protocol.Sum) *big.Int {
 	return new(big.Int).Div(sum.Big(), bigOf(p.epochs()))
 }
 
+// untimed is plotted for an epoch that had no verdict, or whose rules kept no times.
+const untimed = -1
+
+func (p period) verdictTime(ms int64) *big.Int {
+	if p.GetVerdictTimes() == nil {
+		ms = untimed
+	}
+	return big.NewInt(ms)
+}
+
+func showTime(ms *big.Int) string {
+	if ms.Int64() == untimed {
+		return "not timed"
+	}
+	return span(ms.Int64())
+}
+
 var measures = []measure{
 	{"Accepted work", func(p period) *big.Int { return bigOf(p.class.GetWork()) }, humanize.BigComma},
 	{"Hosts with an accepted claim", func(p period) *big.Int { return bigOf(uint64(p.GetAccepted())) }, humanize.BigComma},
+	{"Time to verdict, median", func(p period) *big.Int { return p.verdictTime(p.GetVerdictTimes().GetMedianMs()) }, showTime},
+	{"Time to verdict, 99%", func(p period) *big.Int { return p.verdictTime(p.GetVerdictTimes().GetP99Ms()) }, showTime},
 	{"Rewards an epoch", func(p period) *big.Int { return p.mean(p.Moved().Rewarded) }, humanize.BigComma},
 	{"Paid out an epoch", func(p period) *big.Int { return p.mean(p.Moved().Debited) }, humanize.BigComma},
 	{"Held in all accounts", func(p period) *big.Int { return bigOf(p.Held()) }, humanize.BigComma},

@@ -102,7 +102,9 @@ type Figures struct {
 	// Each of its classes, the main one first. Their work and weight are in different units.
 	Classes []*ClassFigures `protobuf:"bytes,3,rep,name=classes,proto3" json:"classes,omitempty"`
 	// The accounts that the settlement left.
-	Accounts      uint64 `protobuf:"varint,4,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	Accounts uint64 `protobuf:"varint,4,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	// Absent before rules 7, and if there was no claim.
+	VerdictTimes  *VerdictTimes `protobuf:"bytes,70000,opt,name=verdict_times,json=verdictTimes,proto3" json:"verdict_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +167,66 @@ func (x *Figures) GetAccounts() uint64 {
 	return 0
 }
 
+func (x *Figures) GetVerdictTimes() *VerdictTimes {
+	if x != nil {
+		return x.VerdictTimes
+	}
+	return nil
+}
+
+// How long after the seal half of an epoch's claims had their verdicts, and 99% of them.
+type VerdictTimes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MedianMs      int64                  `protobuf:"varint,1,opt,name=median_ms,json=medianMs,proto3" json:"median_ms,omitempty"`
+	P99Ms         int64                  `protobuf:"varint,2,opt,name=p99_ms,json=p99Ms,proto3" json:"p99_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerdictTimes) Reset() {
+	*x = VerdictTimes{}
+	mi := &file_assay_v1_books_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerdictTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerdictTimes) ProtoMessage() {}
+
+func (x *VerdictTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_books_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerdictTimes.ProtoReflect.Descriptor instead.
+func (*VerdictTimes) Descriptor() ([]byte, []int) {
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VerdictTimes) GetMedianMs() int64 {
+	if x != nil {
+		return x.MedianMs
+	}
+	return 0
+}
+
+func (x *VerdictTimes) GetP99Ms() int64 {
+	if x != nil {
+		return x.P99Ms
+	}
+	return 0
+}
+
 // The work of one class in an epoch, and its weight as the settlement left it.
 type ClassFigures struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -185,7 +247,7 @@ type ClassFigures struct {
 
 func (x *ClassFigures) Reset() {
 	*x = ClassFigures{}
-	mi := &file_assay_v1_books_proto_msgTypes[2]
+	mi := &file_assay_v1_books_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +259,7 @@ func (x *ClassFigures) String() string {
 func (*ClassFigures) ProtoMessage() {}
 
 func (x *ClassFigures) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[2]
+	mi := &file_assay_v1_books_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +272,7 @@ func (x *ClassFigures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassFigures.ProtoReflect.Descriptor instead.
 func (*ClassFigures) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{2}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClassFigures) GetName() string {
@@ -286,7 +348,7 @@ type OrderSummary struct {
 
 func (x *OrderSummary) Reset() {
 	*x = OrderSummary{}
-	mi := &file_assay_v1_books_proto_msgTypes[3]
+	mi := &file_assay_v1_books_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +360,7 @@ func (x *OrderSummary) String() string {
 func (*OrderSummary) ProtoMessage() {}
 
 func (x *OrderSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[3]
+	mi := &file_assay_v1_books_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +373,7 @@ func (x *OrderSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderSummary.ProtoReflect.Descriptor instead.
 func (*OrderSummary) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{3}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OrderSummary) GetEpoch() uint64 {
@@ -398,7 +460,7 @@ type FeedPlace struct {
 
 func (x *FeedPlace) Reset() {
 	*x = FeedPlace{}
-	mi := &file_assay_v1_books_proto_msgTypes[4]
+	mi := &file_assay_v1_books_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +472,7 @@ func (x *FeedPlace) String() string {
 func (*FeedPlace) ProtoMessage() {}
 
 func (x *FeedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[4]
+	mi := &file_assay_v1_books_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +485,7 @@ func (x *FeedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPlace.ProtoReflect.Descriptor instead.
 func (*FeedPlace) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{4}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FeedPlace) GetEpoch() uint64 {
@@ -471,7 +533,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_assay_v1_books_proto_msgTypes[5]
+	mi := &file_assay_v1_books_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +545,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[5]
+	mi := &file_assay_v1_books_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +558,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{5}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Notice) GetEpoch() uint64 {
@@ -638,7 +700,7 @@ type ClassSettings struct {
 
 func (x *ClassSettings) Reset() {
 	*x = ClassSettings{}
-	mi := &file_assay_v1_books_proto_msgTypes[6]
+	mi := &file_assay_v1_books_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +712,7 @@ func (x *ClassSettings) String() string {
 func (*ClassSettings) ProtoMessage() {}
 
 func (x *ClassSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[6]
+	mi := &file_assay_v1_books_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +725,7 @@ func (x *ClassSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClassSettings.ProtoReflect.Descriptor instead.
 func (*ClassSettings) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{6}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClassSettings) GetClass() string {
@@ -703,7 +765,7 @@ type FeedItem struct {
 
 func (x *FeedItem) Reset() {
 	*x = FeedItem{}
-	mi := &file_assay_v1_books_proto_msgTypes[7]
+	mi := &file_assay_v1_books_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +777,7 @@ func (x *FeedItem) String() string {
 func (*FeedItem) ProtoMessage() {}
 
 func (x *FeedItem) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[7]
+	mi := &file_assay_v1_books_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +790,7 @@ func (x *FeedItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedItem.ProtoReflect.Descriptor instead.
 func (*FeedItem) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{7}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedItem) GetKind() isFeedItem_Kind {
@@ -817,7 +879,7 @@ type AsOf struct {
 
 func (x *AsOf) Reset() {
 	*x = AsOf{}
-	mi := &file_assay_v1_books_proto_msgTypes[8]
+	mi := &file_assay_v1_books_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +891,7 @@ func (x *AsOf) String() string {
 func (*AsOf) ProtoMessage() {}
 
 func (x *AsOf) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_books_proto_msgTypes[8]
+	mi := &file_assay_v1_books_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +904,7 @@ func (x *AsOf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AsOf.ProtoReflect.Descriptor instead.
 func (*AsOf) Descriptor() ([]byte, []int) {
-	return file_assay_v1_books_proto_rawDescGZIP(), []int{8}
+	return file_assay_v1_books_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AsOf) GetIndex() uint64 {
@@ -868,12 +930,16 @@ const file_assay_v1_books_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asettled\x18\x02 \x01(\bR\asettled\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12(\n" +
-	"\x06totals\x18\x04 \x01(\v2\x10.assay.v1.TotalsR\x06totals\"\x9a\x01\n" +
+	"\x06totals\x18\x04 \x01(\v2\x10.assay.v1.TotalsR\x06totals\"\xd9\x01\n" +
 	"\aFigures\x12%\n" +
 	"\x05books\x18\x01 \x01(\v2\x0f.assay.v1.BooksR\x05books\x12\x1a\n" +
 	"\baccepted\x18\x02 \x01(\rR\baccepted\x120\n" +
 	"\aclasses\x18\x03 \x03(\v2\x16.assay.v1.ClassFiguresR\aclasses\x12\x1a\n" +
-	"\baccounts\x18\x04 \x01(\x04R\baccounts\"\xcb\x01\n" +
+	"\baccounts\x18\x04 \x01(\x04R\baccounts\x12=\n" +
+	"\rverdict_times\x18\xf0\xa2\x04 \x01(\v2\x16.assay.v1.VerdictTimesR\fverdictTimes\"B\n" +
+	"\fVerdictTimes\x12\x1b\n" +
+	"\tmedian_ms\x18\x01 \x01(\x03R\bmedianMs\x12\x15\n" +
+	"\x06p99_ms\x18\x02 \x01(\x03R\x05p99Ms\"\xcb\x01\n" +
 	"\fClassFigures\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04work\x18\x02 \x01(\x04R\x04work\x12\x14\n" +
@@ -939,43 +1005,45 @@ func file_assay_v1_books_proto_rawDescGZIP() []byte {
 	return file_assay_v1_books_proto_rawDescData
 }
 
-var file_assay_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_assay_v1_books_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_assay_v1_books_proto_goTypes = []any{
 	(*Books)(nil),         // 0: assay.v1.Books
 	(*Figures)(nil),       // 1: assay.v1.Figures
-	(*ClassFigures)(nil),  // 2: assay.v1.ClassFigures
-	(*OrderSummary)(nil),  // 3: assay.v1.OrderSummary
-	(*FeedPlace)(nil),     // 4: assay.v1.FeedPlace
-	(*Notice)(nil),        // 5: assay.v1.Notice
-	(*ClassSettings)(nil), // 6: assay.v1.ClassSettings
-	(*FeedItem)(nil),      // 7: assay.v1.FeedItem
-	(*AsOf)(nil),          // 8: assay.v1.AsOf
-	(*Totals)(nil),        // 9: assay.v1.Totals
-	(*Order)(nil),         // 10: assay.v1.Order
-	(*Ban)(nil),           // 11: assay.v1.Ban
-	(*WeightsHead)(nil),   // 12: assay.v1.WeightsHead
-	(*Params)(nil),        // 13: assay.v1.Params
-	(*Fact)(nil),          // 14: assay.v1.Fact
-	(*Line)(nil),          // 15: assay.v1.Line
+	(*VerdictTimes)(nil),  // 2: assay.v1.VerdictTimes
+	(*ClassFigures)(nil),  // 3: assay.v1.ClassFigures
+	(*OrderSummary)(nil),  // 4: assay.v1.OrderSummary
+	(*FeedPlace)(nil),     // 5: assay.v1.FeedPlace
+	(*Notice)(nil),        // 6: assay.v1.Notice
+	(*ClassSettings)(nil), // 7: assay.v1.ClassSettings
+	(*FeedItem)(nil),      // 8: assay.v1.FeedItem
+	(*AsOf)(nil),          // 9: assay.v1.AsOf
+	(*Totals)(nil),        // 10: assay.v1.Totals
+	(*Order)(nil),         // 11: assay.v1.Order
+	(*Ban)(nil),           // 12: assay.v1.Ban
+	(*WeightsHead)(nil),   // 13: assay.v1.WeightsHead
+	(*Params)(nil),        // 14: assay.v1.Params
+	(*Fact)(nil),          // 15: assay.v1.Fact
+	(*Line)(nil),          // 16: assay.v1.Line
 }
 var file_assay_v1_books_proto_depIdxs = []int32{
-	9,  // 0: assay.v1.Books.totals:type_name -> assay.v1.Totals
+	10, // 0: assay.v1.Books.totals:type_name -> assay.v1.Totals
 	0,  // 1: assay.v1.Figures.books:type_name -> assay.v1.Books
-	2,  // 2: assay.v1.Figures.classes:type_name -> assay.v1.ClassFigures
-	10, // 3: assay.v1.OrderSummary.order:type_name -> assay.v1.Order
-	11, // 4: assay.v1.Notice.ban:type_name -> assay.v1.Ban
-	6,  // 5: assay.v1.Notice.settings:type_name -> assay.v1.ClassSettings
-	12, // 6: assay.v1.Notice.weights:type_name -> assay.v1.WeightsHead
-	13, // 7: assay.v1.ClassSettings.params:type_name -> assay.v1.Params
-	14, // 8: assay.v1.FeedItem.fact:type_name -> assay.v1.Fact
-	15, // 9: assay.v1.FeedItem.line:type_name -> assay.v1.Line
-	0,  // 10: assay.v1.FeedItem.books:type_name -> assay.v1.Books
-	5,  // 11: assay.v1.FeedItem.notice:type_name -> assay.v1.Notice
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 2: assay.v1.Figures.classes:type_name -> assay.v1.ClassFigures
+	2,  // 3: assay.v1.Figures.verdict_times:type_name -> assay.v1.VerdictTimes
+	11, // 4: assay.v1.OrderSummary.order:type_name -> assay.v1.Order
+	12, // 5: assay.v1.Notice.ban:type_name -> assay.v1.Ban
+	7,  // 6: assay.v1.Notice.settings:type_name -> assay.v1.ClassSettings
+	13, // 7: assay.v1.Notice.weights:type_name -> assay.v1.WeightsHead
+	14, // 8: assay.v1.ClassSettings.params:type_name -> assay.v1.Params
+	15, // 9: assay.v1.FeedItem.fact:type_name -> assay.v1.Fact
+	16, // 10: assay.v1.FeedItem.line:type_name -> assay.v1.Line
+	0,  // 11: assay.v1.FeedItem.books:type_name -> assay.v1.Books
+	6,  // 12: assay.v1.FeedItem.notice:type_name -> assay.v1.Notice
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_books_proto_init() }
@@ -985,14 +1053,14 @@ func file_assay_v1_books_proto_init() {
 	}
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
-	file_assay_v1_books_proto_msgTypes[5].OneofWrappers = []any{
+	file_assay_v1_books_proto_msgTypes[6].OneofWrappers = []any{
 		(*Notice_Ban)(nil),
 		(*Notice_Unban)(nil),
 		(*Notice_LeasedUntil)(nil),
 		(*Notice_Settings)(nil),
 		(*Notice_Weights)(nil),
 	}
-	file_assay_v1_books_proto_msgTypes[7].OneofWrappers = []any{
+	file_assay_v1_books_proto_msgTypes[8].OneofWrappers = []any{
 		(*FeedItem_Fact)(nil),
 		(*FeedItem_Line)(nil),
 		(*FeedItem_Books)(nil),
@@ -1004,7 +1072,7 @@ func file_assay_v1_books_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_books_proto_rawDesc), len(file_assay_v1_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
