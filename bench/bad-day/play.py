@@ -31,7 +31,6 @@ import programs  # noqa: E402
 
 Process = subprocess.Popen[bytes]
 
-UNIT_S_AT_COST_1 = 0.001 / 17
 PORTS_A_KEEPER, PROFILER_PORT = 10, 5
 CORES_A_SWARM = 4
 # The run waits so long past the window for the last claim, and twice as long for the settlement.
@@ -71,7 +70,8 @@ def parser() -> argparse.ArgumentParser:
     p.add_argument("--silent", type=float, default=0.25, help="share of the weight that casts no vote")
     p.add_argument("--lost", type=int, default=2, help="keepers that are killed at the seed, the leader first")
     p.add_argument("--weights", default="lognormal:1.5")
-    p.add_argument("--cost", type=int, default=17, help="17 is about 1 ms a unit")
+    p.add_argument("--benchmark", choices=programs.BENCHMARKS, default="matmul")
+    p.add_argument("--cost", type=int, help="by default, that of about 1 ms a unit")
     p.add_argument("--keeper-runner", action="store_true", help="give the keepers a runner")
     p.add_argument("--port", type=int, default=22000, help="the first of ten ports for each keeper")
     p.add_argument("--bin", help="keep the programs in this folder, and build them only if it is new")
@@ -235,7 +235,7 @@ class Day:
         p50, p99 = times[len(times) // 2], times[len(times) * 99 // 100]
         end = next((use for use in used if use.at >= p99), used[-1])
         keeper_cpu, host_cpu = end.keepers - used[0].keepers, end.hosts - used[0].hosts
-        validators_s = epoch["validator_samples"] / o.hosts * o.cost * UNIT_S_AT_COST_1
+        validators_s = epoch["validator_samples"] / o.hosts * o.cost / programs.BENCHMARKS[o.benchmark][1] / 1000
         print(f"violations={len(report['violations'] or [])} accepted={accepted}/{o.hosts} outage_s={epoch['outage_s']} killed_at={used[0].at:.2f}",
               f"p50={p50:.1f} p99={p99:.1f} observer_p99={epoch['honest_final_s']['p99']:.1f} validators_s={validators_s:.1f}",
               f"busy: keepers={keeper_cpu / (o.keepers - o.lost) / p99:.2f} hosts={host_cpu / len(self.host_cores) / p99:.2f}",
@@ -249,12 +249,13 @@ class Day:
 
 
 def main(o: argparse.Namespace, day: type[Day]) -> int:
+    o.cost = o.cost or programs.BENCHMARKS[o.benchmark][1]
     started: list[Process] = []
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with tempfile.TemporaryDirectory() as scratch:
         folder, built = pathlib.Path(o.dir or scratch).resolve(), pathlib.Path(o.bin or f"{scratch}/bin").resolve()
         if not built.exists():
-            programs.build(built)
+            programs.build(built, benchmark=o.benchmark)
         if o.build_only:
             return 0
         folder.mkdir(exist_ok=True)

@@ -9,6 +9,8 @@ from collections.abc import Iterable
 Edit = tuple[str, str, str]
 
 EXAMPLE = "examples/matmul"
+# Each benchmark's source, and the cost at which a unit takes about 1 ms.
+BENCHMARKS = {"matmul": (f"{EXAMPLE}/matmul.c", 17), "nbody": ("experiments/two-engines/nbody.c", 18)}
 # The hosts' one changed line is the one with this mark, which the tests of planted bugs use too.
 MARK = "// guard: engine-result"
 SHORTCUT = """package wasm
@@ -37,13 +39,14 @@ func shortcut(unit puzzle.Unit) (r Result) {
 """
 
 
-def build(to: pathlib.Path, edits: Iterable[Edit] = ()) -> None:
+def build(to: pathlib.Path, edits: Iterable[Edit] = (), benchmark: str = "matmul") -> None:
     """Builds the checkout in the current folder into a new one. The edits are for the hosts' program alone."""
     to.mkdir()
     source = pathlib.Path(__file__).resolve().with_name("shortcut.c")
-    subprocess.run(["clang", "--target=wasm32", "-O3", "-msimd128", "-mbulk-memory", "-nostdlib", "-Wl,--no-entry,--export=unit,--strip-all",
-                    "-I", EXAMPLE, "-o", to / "module.wasm", source], check=True)
-    subprocess.run(["clang", "-O3", "-march=native", "-I", EXAMPLE, "-o", to / "runner", source, f"{EXAMPLE}/runner.c"], check=True)
+    clang = ["clang", "-O3", "-ffp-contract=off", "-fno-math-errno", "-I.", f'-DBENCHMARK="{BENCHMARKS[benchmark][0]}"', str(source)]
+    subprocess.run(clang + ["--target=wasm32", "-msimd128", "-mbulk-memory", "-nostdlib", "-Wl,--no-entry,--export=unit,--strip-all",
+                            "-o", str(to / "module.wasm")], check=True)
+    subprocess.run(clang + ["-march=native", f"{EXAMPLE}/runner.c", "-o", str(to / "runner")], check=True)
     subprocess.run(["go", "build", "-o", to / "assay", "./cmd/assay"], check=True)
     subprocess.run(["go", "build", "-overlay", write_overlay(to, edits), "-o", to / "assay-hosts", "./cmd/assay"], check=True)
 
