@@ -58,8 +58,9 @@ func (k *Keeper) runChecks(ctx context.Context) error {
 
 // checking reports the cores that this keeper has for samples, and those that it needs.
 func (k *Keeper) checking() *pb.CheckingStatus {
-	status := k.checkers.Status()
-	status.Cores += uint32(k.workersUnder(k.latest.State().Epoch.GetParams()))
+	params := k.latest.State().Epoch.GetParams()
+	status := k.checkers.Status(params)
+	status.Cores += uint32(k.workersUnder(params))
 	status.CoresNeeded = uint32(math.Ceil(k.core.CoresNeeded()))
 	return status
 }

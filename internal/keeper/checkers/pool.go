@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/load"
 )
 
 // mostCores bounds what one checker is believed to have.
@@ -66,8 +67,8 @@ func (p *Pool) Crews() []*checks.Crew {
 // Samples returns how many checkers have computed.
 func (p *Pool) Samples() uint64 { return p.samples.Load() }
 
-// Status leaves out the keeper's own cores, and what it needs.
-func (p *Pool) Status() *pb.CheckingStatus {
+// Status counts the cores that are of use under some settings. It leaves out the keeper's own, and what it needs.
+func (p *Pool) Status(params *pb.Params) *pb.CheckingStatus {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	status := &pb.CheckingStatus{Checkers: uint32(len(p.crews)), WrongCheckers: uint32(len(p.members) - len(p.crews))}
@@ -75,7 +76,7 @@ func (p *Pool) Status() *pb.CheckingStatus {
 		if m.dismissed.Load() {
 			continue
 		}
-		status.Cores += uint32(m.crew.Cores)
+		status.Cores += uint32(m.crew.UsableCores(load.UnitMemory(params)))
 		if len(m.machine) > 0 {
 			status.Machines = append(status.Machines, m.machine)
 		}

@@ -48,15 +48,15 @@ func shareOfCrew(e *pb.Epoch, own protocol.Part) int64 {
 
 func (c *Crew) isRemote() bool { return c != nil && c.Checker != nil }
 
-// checkerWorkers returns how many of a checker's cores have the memory for a class's units.
-func (c *Crew) checkerWorkers(e *epoch) int {
-	return int(max(min(int64(c.Cores), c.Memory/max(e.unitMemory, 1)), 1))
+// UsableCores returns how many of a checker's cores have so much memory for a unit.
+func (c *Crew) UsableCores(unitMemory int64) int {
+	return int(max(min(int64(c.Cores), c.Memory/max(unitMemory, 1)), 1))
 }
 
 func (e *epoch) countWorkers(checkers []*Crew) {
 	remote := 0
 	for _, c := range checkers {
-		remote += c.checkerWorkers(e)
+		remote += c.UsableCores(e.unitMemory)
 	}
 	e.workers, e.places = e.ownWorkers+remote, e.ownWorkers+jobsAWorker*remote
 }
@@ -64,7 +64,7 @@ func (e *epoch) countWorkers(checkers []*Crew) {
 // oneJob returns what a job of a class takes of the crew and of its memory.
 func (c *Crew) oneJob(e *epoch) (part, bytes int64) {
 	if c.isRemote() {
-		return wholeCrew / int64(jobsAWorker*c.checkerWorkers(e)), e.unitMemory / jobsAWorker
+		return wholeCrew / int64(jobsAWorker*c.UsableCores(e.unitMemory)), e.unitMemory / jobsAWorker
 	}
 	return wholeCrew / int64(e.ownWorkers), e.unitMemory
 }
