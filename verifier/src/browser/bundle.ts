@@ -1,4 +1,4 @@
-// Builds the package assay-proof. Run as a program, it also writes the copy that the explorer embeds.
+// Builds the check of a weight's proof as one file. As a program it writes that to the `package` or the `explorer`.
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { build, type Plugin } from "esbuild";
@@ -25,8 +25,9 @@ export async function bundle(): Promise<string> {
   return at(outputFiles, 0).text;
 }
 
-if (process.argv[1] === import.meta.filename) {
-  const code = await bundle();
-  for (const path of [EMBEDDED, join(PACKAGE, "index.js")]) writeFileSync(path, code);
+const target = process.argv[1] === import.meta.filename && process.argv[2];
+if (target === "explorer") writeFileSync(EMBEDDED, await bundle());
+if (target === "package") {
+  writeFileSync(join(PACKAGE, "index.js"), await bundle());
   writeFileSync(join(PACKAGE, "index.d.ts"), ts.transpileDeclaration(readFileSync(ENTRY, "utf8"), {}).outputText);
 }
