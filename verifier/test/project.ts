@@ -21,7 +21,11 @@ export function unhex(text: string): Buffer {
 }
 
 function run(program: string, args: string[]): { status: number | null; stdout: string; stderr: string } {
-  const result = spawnSync(program, args, { cwd: ROOT, encoding: "utf8", env: { ...process.env, ASSAY_NETWORK: "" } });
+  const result = spawnSync(program, args, {
+    cwd: ROOT,
+    encoding: "utf8",
+    env: { ...process.env, ASSAY_NETWORK: "", ASSAY_TESTS: "full" },
+  });
   if (result.error) throw result.error;
   return result;
 }
