@@ -42,6 +42,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [What a cheat still gains](what-a-cheat-still-gains.md) | A second key and a flood under a pool, and what each cure costs. |
 | [One keeper's word](one-keepers-word.md) | Without a quorum the explorer shows what two keepers have alike. A plain look-up cannot be mended. |
 | [A shadow, and one switch to pay](shadow.md) | Prices of 0, a list that counts only when it is whole, and why absent hosts' weight sits on no committee. |
+| [Where new rules meet old ones](where-new-rules-meet.md) | Weights, bans and shadow beside each older procedure, and what the second verifier found. |
+| [A proof in the browser](a-proof-in-the-browser.md) | A pairing of our own makes the first proof three to four times as fast as the library's. |
 | [Quick tests by default](quick-tests.md) | Slow tests and wide sweeps need a switch, and no known issue passes either way. |
 | [The testers of version 7](testers-of-version-7.md) | Each find, and what became of it. |
 
