@@ -14,11 +14,11 @@ import (
 // A keeper logs its posts, then its notes, and only then the heartbeat that reaches seal_at. So the snapshot
 // is frozen after the notes of a majority, however long the log takes.
 
-// hostsARound is how many hosts' notes a keeper has on their way to the log at once. That is about a megabyte.
-const hostsARound = 8 * protocol.MaxNotes
+// notesARound is about how many notes a keeper has on their way to the log at once. That is a megabyte.
+const notesARound = 8 * protocol.MaxNotes
 
-// round is some hosts, and the seal_at for which their notes are logged.
-type round struct {
+// pass is the hosts that a keeper has yet to go over, and the seal_at for which their notes are logged.
+type pass struct {
 	hosts  []protocol.Key
 	sealAt int64
 }
@@ -30,10 +30,10 @@ type noting struct {
 	mu sync.Mutex
 	// due is the epoch as it stood when Step asked for its notes, or nil.
 	due *pb.Epoch
-	// listed is set once rounds has been made for due. The first is under way while flying is above 0.
-	listed bool
-	rounds []round
-	flying int
+	// listed is set once passes has been made for due. A round, of the first one's first hosts, is under way while flying is above 0.
+	listed        bool
+	passes        []pass
+	hosts, flying int
 	// givenUp is set if a command of that round may not be in the log.
 	givenUp bool
 	// ended counts all the rounds that have ended.
@@ -68,10 +68,10 @@ func (c *Core) awaitNotes(b *beat, view *ledger.View) (waits bool, rounds int) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if !isSameSeal(n.due, e) {
-		n.due, n.listed, n.rounds, n.flying = e, false, nil, 0
+		n.due, n.listed, n.passes, n.flying = e, false, nil, 0
 		c.config.NotesWait()
 	}
-	return !n.listed || len(n.rounds) > 0, n.ended
+	return !n.listed || len(n.passes) > 0, n.ended
 }
 
 func isSameSeal(a, b *pb.Epoch) bool {
@@ -86,8 +86,9 @@ func (c *Core) LogNotes() {
 		if !ready {
 			return
 		}
-		commands := c.notesCommands(view, next.sealAt, c.noting.holder.Best(view, next.sealAt, next.hosts))
-		if !c.noting.begin(due, len(commands)) {
+		claims, hosts := c.noting.fillRound(view, next)
+		commands := c.notesCommands(view, next.sealAt, claims)
+		if !c.noting.begin(due, hosts, len(commands)) {
 			return
 		}
 		for _, command := range commands {
@@ -99,57 +100,62 @@ func (c *Core) LogNotes() {
 	}
 }
 
-// nextRound returns the next round, unless none is due or one is under way.
-func (n *noting) nextRound(view *ledger.View, keeper uint64) (due *pb.Epoch, next round, ready bool) {
+// fillRound returns the notes of so many of a pass's first hosts. Each round waits for the log, so it goes by the notes that are wanted, and not by hosts.
+func (n *noting) fillRound(view *ledger.View, p pass) (claims []*pb.Claim, hosts int) {
+	for hosts < len(p.hosts) && len(claims) < notesARound {
+		end := min(hosts+max(notesARound-len(claims), protocol.MaxNotes), len(p.hosts))
+		claims = append(claims, n.holder.Best(view, p.sealAt, p.hosts[hosts:end])...)
+		hosts = end
+	}
+	return claims, hosts
+}
+
+// nextRound returns the pass that has the next pass, unless none is due or one is under way.
+func (n *noting) nextRound(view *ledger.View, keeper uint64) (due *pb.Epoch, next pass, ready bool) {
 	n.mu.Lock()
 	due, listed := n.due, n.listed
 	n.mu.Unlock()
 	if view.Phase() != pb.Phase_PHASE_WORK || !isSameSeal(due, view.Summary()) {
-		return nil, round{}, false
+		return nil, pass{}, false
 	}
-	var rounds []round
+	var passes []pass
 	if !listed {
-		rounds = planRounds(n.holder.Hosts(), view, keeper) // this takes too long for the lock, which Step needs
+		passes = planPasses(n.holder.Hosts(), view, keeper) // this takes too long for the lock, which Step needs
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.due == due && !listed {
-		n.rounds, n.listed = rounds, true
+		n.passes, n.listed = passes, true
 	}
-	if n.due != due || n.flying > 0 || len(n.rounds) == 0 {
-		return nil, round{}, false
+	if n.due != due || n.flying > 0 || len(n.passes) == 0 {
+		return nil, pass{}, false
 	}
-	return due, n.rounds[0], true
+	return due, n.passes[0], true
 }
 
-// planRounds passes over the hosts once for each note that a keeper may log, so a lower one is logged only if the higher has not counted.
+// planPasses goes over the hosts once for each note that a keeper may log, so a lower one is logged only if the higher has not counted.
 // Each keeper starts at its own part of the list, and leaves out what two others have logged. Of six, each then logs about a third.
-func planRounds(hosts []protocol.Key, view *ledger.View, keeper uint64) (rounds []round) {
+func planPasses(hosts []protocol.Key, view *ledger.View, keeper uint64) (passes []pass) {
 	e, keepers := view.Summary(), view.Roster().GetKeepers()
 	place := max(slices.IndexFunc(keepers, func(k *pb.Keeper) bool { return k.GetId() == keeper }), 0)
 	first := len(hosts) * place / len(keepers)
 	hosts = slices.Concat(hosts[first:], hosts[:first])
-	passes := slices.Repeat([]int64{e.GetSealAt()}, protocol.NotesAKeeper)
+	passes = slices.Repeat([]pass{{hosts, e.GetSealAt()}}, protocol.NotesAKeeper)
 	// A note is paced by the seal_at that it is logged for, and hosts may hear too late that an outage has moved that.
 	if usual := e.GetWorkAt() + e.GetParams().GetWorkMs(); usual < e.GetSealAt() && view.TakesNotes() {
-		passes = slices.Insert(passes, 0, usual)
+		passes = slices.Insert(passes, 0, pass{hosts, usual})
 	}
-	for _, sealAt := range passes {
-		for part := range slices.Chunk(hosts, hostsARound) {
-			rounds = append(rounds, round{part, sealAt})
-		}
-	}
-	return rounds
+	return passes
 }
 
 // begin notes that a round's commands are queued, and reports whether they are still due.
-func (n *noting) begin(due *pb.Epoch, commands int) bool {
+func (n *noting) begin(due *pb.Epoch, hosts, commands int) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.due != due {
 		return false
 	}
-	n.flying, n.givenUp = commands, false
+	n.hosts, n.flying, n.givenUp = hosts, commands, false
 	n.endRoundIfLanded()
 	return true
 }
@@ -166,9 +172,13 @@ func (n *noting) land(due *pb.Epoch, logged bool) {
 }
 
 func (n *noting) endRoundIfLanded() {
-	if n.flying == 0 && !n.givenUp {
-		n.rounds = n.rounds[1:]
-		n.ended++
+	if n.flying > 0 || n.givenUp {
+		return
+	}
+	n.ended++
+	n.passes[0].hosts = n.passes[0].hosts[n.hosts:]
+	if len(n.passes[0].hosts) == 0 {
+		n.passes = n.passes[1:]
 	}
 }
 

@@ -255,11 +255,18 @@ func TestKeepersShareTheLoggingOfACrowdsNotes(t *testing.T) {
 	s := newSealing(t, keepers, hosts, protocol.Version7)
 	for host := range hosts {
 		s.hold([]*pb.Claim{s.claim(host, 290), s.claim(host, 300)})
+		if host%100 == 0 { // a note that came in time at only one keeper
+			s.hold([]*pb.Claim{s.claim(host, 310)}, host/100%keepers)
+		}
 	}
 	for host := range hosts {
 		if score := s.sealedScore(t, host); score != 300 {
 			t.Fatalf("host %d has a score of %d", host, score)
 		}
+	}
+	// One round is full, one takes all that is left, and then come the heartbeats.
+	if commits := (s.now - s.epoch.GetSealAt()) / s.delayMs; commits > 3 {
+		t.Errorf("the freeze took as long as %d commits", commits)
 	}
 	t.Logf("each note is logged %.2f times", float64(s.loggedNotes)/hosts)
 	if s.loggedNotes > 3*hosts {
