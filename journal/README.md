@@ -45,6 +45,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Where new rules meet old ones](where-new-rules-meet.md) | Weights, bans and shadow beside each older procedure, and what the second verifier found. |
 | [A proof in the browser](a-proof-in-the-browser.md) | A pairing of our own makes the first proof three to four times as fast as the library's. |
 | [Quick tests by default](quick-tests.md) | Slow tests and wide sweeps need a switch, and no known issue passes either way. |
+| [Voting power that can be proven](proven-weights.md) | A head in the summary that keepers sign outside the log, and one path for a row or its absence. |
 | [The testers of version 7](testers-of-version-7.md) | Each find, and what became of it. |
 
 ## Work, committees and verdicts

@@ -271,7 +271,8 @@ func TestTheLargestProofAmong100000HostsIsUnder3KB(t *testing.T) {
 		row.Name, row.Class = strings.Repeat("n", protocol.MaxNameSize), head.GetClasses()[8].GetName()
 		row.Owner, row.Signer, row.Pace, row.Weight = row.GetKey(), row.GetKey(), 1<<40, 1<<40
 	}
-	p := &pb.Proof{Version: proof.Version, Weight: sign(head, rows).prove(keyAt(100_001))}
+	// A proof of absence is the larger, by one key.
+	p := &pb.Proof{Version: proof.Version, Weight: sign(head, rows).prove(keyAt(100_002))}
 	// This is how `assay weights --proof` prints it.
 	text := must(protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true, Indent: "  "}.Marshal(p))
 	compact := must(protojson.MarshalOptions{UseProtoNames: true}.Marshal(p))
