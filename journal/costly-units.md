@@ -78,6 +78,18 @@ Every duty was paid. A core did 1,493 of 1,500 units, or 148 of 150. Sleeps that
 
 One keeper and two hosts, one with a runner, also ran the module at its whole cost. Both claims were upheld. With three cores between them, no trial and a window of five minutes, they cast no vote in time. `assay init` had warned of that.
 
+## What it costs cheap units
+
+Each chunk now has a buffer of its own, which is copied at the end of the step. Units a second of `sha256-chain` on eight cores of a busy machine, three runs in turns, without the tree's hashing:
+
+| cost | before | after |
+| --- | --- | --- |
+| 65,536, the default | 4,010, 3,937, 3,653 | 3,628, 4,083, 3,641 |
+| 256, in thousands | 1,023, 1,123, 1,036 | 979, 1,007, 803 |
+| 1, in millions | 189, 167, 172 | 65, 64, 64 |
+
+Our first version appended each chunk under the lock, and did 22 million at cost 1. Units of under 0.1 ms are for tests, so we left the rest.
+
 ## Options that lost
 
 None was built.

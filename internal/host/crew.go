@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"sync"
@@ -24,10 +25,9 @@ type crew struct {
 	running sync.WaitGroup
 
 	mu sync.Mutex
-	// outputs are those from first on that no step has returned. early has the chunks behind a gap, by their first unit.
-	first   uint64
-	outputs []byte
-	early   map[uint64][]byte
+	// finished has the outputs of the chunks that no step has returned, by their first unit. Those begin at first.
+	first    uint64
+	finished map[uint64][]byte
 	// Workers take the units from next up to goal, until some time. failedAt is the first chunk that had no result.
 	next, goal, failedAt uint64
 	until                time.Time
@@ -37,7 +37,7 @@ type crew struct {
 }
 
 func newCrew(ctx context.Context, pool *Pool, p puzzle.Puzzle, job puzzle.Job, first uint64) *crew {
-	c := &crew{pool: pool, puzzle: p, job: job, first: first, next: first, failedAt: math.MaxUint64, early: map[uint64][]byte{}}
+	c := &crew{pool: pool, puzzle: p, job: job, first: first, next: first, failedAt: math.MaxUint64, finished: map[uint64][]byte{}}
 	c.ctx, c.cancel = context.WithCancel(ctx)
 	return c
 }
@@ -64,14 +64,20 @@ func (c *crew) begun() uint64 {
 
 func (c *crew) step(ctx context.Context, goal uint64, length time.Duration) []byte {
 	wake.Sleep(ctx, length, c.extend(goal, length))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	finished := c.outputs
-	c.first, c.outputs = c.finishedTo(), nil
-	return finished
+	return bytes.Join(c.collect(), nil)
 }
 
-func (c *crew) finishedTo() uint64 { return c.first + uint64(len(c.outputs))/puzzle.OutputSize }
+// collect takes the finished chunks up to the first gap.
+func (c *crew) collect() (chunks [][]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for chunk := c.finished[c.first]; chunk != nil; chunk = c.finished[c.first] {
+		delete(c.finished, c.first)
+		chunks = append(chunks, chunk)
+		c.first += uint64(len(chunk)) / puzzle.OutputSize
+	}
+	return chunks
+}
 
 // extend keeps the workers going, and adds any that the units call for. It returns what tells that all have stopped.
 func (c *crew) extend(goal uint64, length time.Duration) wake.Nudge {
@@ -126,9 +132,5 @@ func (c *crew) finish(from uint64, outputs []byte, err error) {
 		c.failedAt = min(c.failedAt, from)
 		return
 	}
-	c.early[from] = outputs
-	for at := c.finishedTo(); c.early[at] != nil; at = c.finishedTo() {
-		c.outputs = append(c.outputs, c.early[at]...)
-		delete(c.early, at)
-	}
+	c.finished[from] = outputs
 }
