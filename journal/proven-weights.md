@@ -62,7 +62,7 @@ On an idle machine of 32 AMD EPYC cores, three runs each. There are 100,000 host
 
 The medians of a settlement differ by 78 ms, which is within the spread of the runs before. The worst pair differs by 110 ms.
 
-The proof from that run has 1,819 bytes as printed. With 17 classes, an owner, a signer and the longest name it has 2,882, and a proof of absence 2,961, or 1,703 in binary. A name of characters that JSON must escape can add 640.
+The proof from that run has 1,819 bytes as printed. With 17 classes, an owner, a signer and the longest name, a proof of absence, which is the larger, had 2,926 to 2,961 as the encoder varies its spaces, or 1,703 in binary. A name of characters that JSON must escape can add 640.
 
 The timed keeper had its signature already, and had read the epoch's summary as it started. A keeper that must gather one adds a round trip to a majority, each of which reads that summary from its own bucket. That was tested, and not timed.
 
