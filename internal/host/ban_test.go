@@ -34,3 +34,19 @@ func TestABannedHostSaysWhyRestsAndClaimsAgainOnceItIsUnbanned(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUnbanDuringTheWorkLetsAHostWithWeightClaim(t *testing.T) {
+	testmode.Full(t)
+	synctest.Test(t, func(t *testing.T) {
+		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs, p.PeriodMs = 60_000, 1_800_000 }, equalWeights(3)...)
+		banned, h := r.net.Hosts[0], r.start(0, honest)
+		r.startFrom(1, honest)
+		r.settle()
+		r.write(func() { r.net.Order(&pb.Order{Id: "ban", Bans: []*pb.Ban{{Key: banned.Public(), Reason: "a mistake"}}}) })
+		h.stop()
+		r.start(0, honest) // it reads the ban
+		r.sleepUntil(r.until(working).GetWorkAt() + 3000)
+		r.write(func() { r.net.Order(&pb.Order{Id: "unban", Unbans: [][]byte{banned.Public()}}) })
+		r.wantPaid(r.settle(), 0, testScore)
+	})
+}

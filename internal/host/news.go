@@ -126,10 +126,10 @@ func (h *Host) needsStanding(news *pb.Epoch) bool {
 // nextLook returns when to read the standing, after an answer has led from one view to the next.
 func (h *Host) nextLook(old, next *view, answer *pb.WatchResponse) time.Time {
 	was, e, account := old.epoch, next.epoch, next.standing.GetAccount()
-	// No news tell of a credit, or of a goodbye that has been taken.
+	// No news tell of a credit, an unban, or a goodbye that has been taken.
 	affordable := protocol.Affordable(e.GetParams(), capital(e.GetParams(), account, h.config.Restake))
 	last := cmp.Or(h.lastScore.Load(), new(pastScore))
-	unsettled := next.leaving || account.GetWeight() == 0 || last.limited || affordable/2 < max(account.GetWeight(), last.score)
+	unsettled := next.leaving || next.banned() || account.GetWeight() == 0 || last.limited || affordable/2 < max(account.GetWeight(), last.score)
 	switch {
 	case answer.GetStanding() != nil && unsettled:
 		return time.Now().Add(millis(longestWaitMs))
