@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/testnet/report"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/soak"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -30,13 +31,13 @@ params.min_score = %d
 hosts = {count = 25, weights = %q, mean_score = %d}
 %s`
 
-// The first epoch begins some seconds after the machines start, so no engine has passed its trial.
-func TestUnevenHostsLoseUnderAHundredthOfTheirPayToACostlyModule(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	const hosts, mostLost = 25, 0.01
+const mostLostToCostlyUnits = 0.01
+
+// playCostlyMarket begins the first epoch some seconds after the machines start, so no engine has passed its trial.
+func playCostlyMarket(t *testing.T, cores int) (*scenario.Scenario, *report.Report) {
+	const hosts = 25
 	coreScore := int(*costlyWork / *unitTime)
-	meanScore := *costlyCores * coreScore / hosts
+	meanScore := cores * coreScore / hosts
 	text := fmt.Appendf(nil, costlyMarket, *costlyWork, coreScore*2/3, *costlyWeights, meanScore, *costlyAndMore)
 	s, err := scenario.Parse(text, "../../../../puzzle/wasm/wasmtest/modules")
 	if err != nil {
@@ -48,7 +49,21 @@ func TestUnevenHostsLoseUnderAHundredthOfTheirPayToACostlyModule(t *testing.T) {
 	// The report leaves out the challenge's way to a host and the last raise's way back, which take 1.1% of a minute under any puzzle.
 	due := float64(s.Epochs*hosts) * float64(s.Rules.RewardPerUnit*uint64(meanScore)-*s.Rules.Fee)
 	t.Logf("with the time that messages take, %.3f%% is lost", 100-100*float64(r.HonestPay)/due)
-	if r.HonestPayLost >= mostLost {
+	return s, r
+}
+
+func TestKnownIssueHostsOfFewCoresLosePayUntilTheirTrialEnds(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	_, r := playCostlyMarket(t, 100)
+	knownbug.Want(t, r.HonestPayLost < mostLostToCostlyUnits, "hosts lost %.1f%% of their pay", 100*r.HonestPayLost)
+}
+
+func TestUnevenHostsLoseUnderAHundredthOfTheirPayToACostlyModule(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	s, r := playCostlyMarket(t, *costlyCores)
+	if r.HonestPayLost >= mostLostToCostlyUnits {
 		t.Errorf("hosts lost %.3f%% of their pay", 100*r.HonestPayLost)
 	}
 	s.SteadyWork = false // so that its limits on pay, which are those of cheap units, give way to the one above
