@@ -93,9 +93,8 @@ type epoch struct {
 	lastVotes    time.Duration
 	// allowance is how many samples keepers may still run early for each open claim.
 	allowance int
-	// underWay counts the rulings that are being worked out or logged.
-	underWay int
-	calls    calls
+	rulings   landings
+	calls     calls
 	// nextAhead is the first claim that the keeper has not worked ahead on, and unprepared counts the unopened ones from there.
 	nextAhead  uint32
 	unprepared int
@@ -132,6 +131,7 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew) (job *Job
 	e := p.epoch
 	e.countWorkers(now.Checkers)
 	p.listen(view, now)
+	e.lookAtLandings(now.Now)
 	if job := p.takeFinding(view); job != nil {
 		return job, 0
 	}

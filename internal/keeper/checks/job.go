@@ -69,8 +69,7 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew)
 	var tasks []task
 	for room > 0 && len(e.queue) > 0 {
 		head := &e.queue[0]
-		// While its own rulings are slow to land, so are those of the keeper whose samples these are.
-		if head.kind == takenOver && e.underWay >= e.places {
+		if head.kind >= takenOver && e.rulingsAreSlow(now) {
 			break
 		}
 		c, cover := &e.claims[head.claim], view.Cover(head.claim, p.config.Keeper)
@@ -96,7 +95,7 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew)
 	if len(tasks) == 0 {
 		return nil
 	}
-	e.underWay += len(tasks)
+	e.rulings.underWay += len(tasks)
 	job := &Job{planner: p, epoch: e, view: view, tasks: tasks, purpose: toRule}
 	if crew.isRemote() {
 		job.errand = &errand{first: job, crews: []*Crew{crew}, givenAt: now}
@@ -236,5 +235,6 @@ func (j *Job) finish(t task) {
 	defer j.planner.mu.Unlock()
 	c := &j.epoch.claims[t.claim]
 	c.running = c.running.Without(t.samples)
-	j.epoch.underWay--
+	j.epoch.rulings.underWay--
+	j.epoch.rulings.landed++
 }

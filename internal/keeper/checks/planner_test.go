@@ -372,7 +372,7 @@ func TestASurveyOfManyClaimsHandsOutJobsAsItGoes(t *testing.T) {
 	testmode.Full(t)
 	const hosts = 3 * claimsASlice
 	w := newWorld(t, 2, equalWeights(hosts), 0)
-	w.sampleTime = ms
+	w.sampleTime = ms / 2 // so both are done before either takes over
 	w.open(w.Hosts)
 	w.vote(w.Hosts, protocol.FirstRound, 10*ms, 100*ms)
 	midway := 0
@@ -387,4 +387,16 @@ func TestASurveyOfManyClaimsHandsOutJobsAsItGoes(t *testing.T) {
 	if midway == 0 || w.counts().GetAccepted() != hosts {
 		t.Errorf("%d jobs began during a survey: {%v}", midway, w.counts())
 	}
+}
+
+func TestFreeKeepersShareWhatASlowOneHasLeftOverDistantLinks(t *testing.T) {
+	testmode.Full(t)
+	const hosts = 1200
+	w := newWorld(t, 6, equalWeights(hosts), 0)
+	// Its own spot samples take each keeper 2 s, and the slow one 16.
+	w.sampleTime, w.logDelay, w.keepers[0].slowdown = 5*ms, 200*ms, 8
+	w.open(w.Hosts)
+	w.vote(w.Hosts, protocol.FirstRound, 10*ms, 100*ms)
+	// Five, of which two must run each sample, take 0.7 s more. As one they would take 1.6.
+	w.wantFinalBy(3300 * ms)
 }

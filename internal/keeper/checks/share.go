@@ -12,19 +12,27 @@ import (
 // takeover is how long samples are left to each keeper that is ranked ahead for them.
 const takeover = time.Second
 
+// overdue holds samples that their keepers have left for too long. Were all who are free to begin with the same ones, they
+// would gain what one does alone. So each takes first those for which it is next in rank.
+type overdue struct{ next, later vote.Samples }
+
 // share returns those of some samples of a claim that are this keeper's to run at once, and those that others have left for too long.
 // Its own are its stripe, and with one more keeper a part of the stripes of those that are down.
-func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cover court.Cover, of vote.Samples, waited time.Duration) (own, overdue vote.Samples) {
+func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cover court.Cover, of vote.Samples, waited time.Duration) (own vote.Samples, left overdue) {
 	take := func(samples vote.Samples, rank int) {
-		if rank == 0 {
+		switch {
+		case waited < time.Duration(rank)*takeover:
+		case rank == 0:
 			own = own.Union(samples)
-		} else if waited >= time.Duration(rank)*takeover {
-			overdue = overdue.Union(samples)
+		case rank == 1:
+			left.next = left.next.Union(samples)
+		default:
+			left.later = left.later.Union(samples)
 		}
 	}
 	if !cover.Disputed.Empty() {
 		take(cover.Awaited.Within(of), p.rank(view, live, index, 0, func(other uint64) bool { return !view.Cover(index, other).Awaited.Empty() }))
-		return own, overdue
+		return own, left
 	}
 	keepers := view.Roster().GetKeepers()
 	for place, k := range keepers {
@@ -43,7 +51,29 @@ func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cov
 			take(stripe, 1+standIn())
 		}
 	}
-	return own, overdue
+	return own, left
+}
+
+// landings follows a keeper's rulings to the log.
+type landings struct {
+	// underWay counts those that are being worked out or logged, and landed those that no longer are.
+	underWay, landed int
+	// At since, landed had to reach awaited before all that were under way then had landed.
+	awaited int
+	since   time.Duration
+}
+
+// lookAtLandings notes when the rulings of the last look have all landed.
+func (e *epoch) lookAtLandings(now time.Duration) {
+	if r := &e.rulings; r.landed >= r.awaited {
+		r.awaited, r.since = r.landed+r.underWay, now
+	}
+}
+
+// rulingsAreSlow reports whether this keeper's take long to land. Then so do those of the others, whose samples only seem overdue.
+// Their number says nothing: over distant links, a keeper at full speed has hundreds under way.
+func (e *epoch) rulingsAreSlow(now time.Duration) bool {
+	return e.rulings.underWay >= e.places && now-e.rulings.since >= takeover/2+Slack(now-e.seedSeen)
 }
 
 // rank returns how many live keepers that are able come before this one, for an owner's stripe of a claim

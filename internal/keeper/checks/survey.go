@@ -20,8 +20,9 @@ const (
 	newcomer
 	// called is for samples that a second committee is expected to cover.
 	called
-	// takenOver is for other keepers' samples.
+	// These are for other keepers' samples. See overdue.
 	takenOver
+	takenOverLater
 )
 
 // task is some samples of one claim that this keeper should run.
@@ -44,7 +45,7 @@ type survey struct {
 	// looked counts the pending claims that it has passed, and kept those of them that are not final. They are moved to the front.
 	looked, kept int
 	// found has the tasks of each kind. They come almost in order, which makes sorting them cheap.
-	found [takenOver + 1][]task
+	found [takenOverLater + 1][]task
 	// idleAt and unprepared become the epoch's.
 	idleAt     uint64
 	unprepared int
@@ -95,7 +96,7 @@ func (e *epoch) endSurvey(view *ledger.View) {
 	e.queue = e.queue[:0]
 	for kind, tasks := range s.found {
 		slices.SortFunc(tasks, func(a, b task) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.claim, b.claim)) })
-		if kind == takenOver {
+		if kind >= takenOver {
 			slices.Reverse(tasks) // their own keepers work from the other end
 		}
 		e.queue, s.found[kind] = append(e.queue, tasks...), tasks[:0]
@@ -155,7 +156,7 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	if samples.Empty() {
 		return
 	}
-	own, overdue := p.share(view, now.Live, index, cover, samples, now.Now-c.dueSince)
+	own, left := p.share(view, now.Live, index, cover, samples, now.Now-c.dueSince)
 	t := task{claim: index, kind: newcomer, due: uint8(due.Len())}
 	if isKnown {
 		t.kind = knownHost
@@ -163,7 +164,8 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	t.samples = own.Without(c.reach)
 	e.enqueue(t)
 	e.enqueue(task{claim: index, kind: called, due: t.due, samples: own.Within(c.reach)})
-	e.enqueue(task{claim: index, kind: takenOver, due: t.due, samples: overdue})
+	e.enqueue(task{claim: index, kind: takenOver, due: t.due, samples: left.next})
+	e.enqueue(task{claim: index, kind: takenOverLater, due: t.due, samples: left.later})
 }
 
 func (e *epoch) enqueue(t task) {

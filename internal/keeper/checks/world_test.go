@@ -46,6 +46,8 @@ type keeper struct {
 	// A hung keeper does nothing but is still heard. A dead one is not heard either.
 	hung, dead, behind bool
 	freeAt             time.Duration
+	// slowdown, if set, multiplies the time of its samples.
+	slowdown time.Duration
 }
 
 type run struct {
@@ -161,7 +163,7 @@ func (w *world) work(k *keeper) {
 		w.ran, samples = append(w.ran, run{t, k.config.Keeper, w.now}), samples+t.samples.Len()
 	}
 	w.jobs = append(w.jobs, samples)
-	k.freeAt = w.now + w.sampleTime*time.Duration((samples+width-1)/width*width)
+	k.freeAt = w.now + max(k.slowdown, 1)*w.sampleTime*time.Duration((samples+width-1)/width*width)
 	times := []time.Duration{w.now, k.freeAt}
 	_, _ = job.Run(w.t.Context(), func() (now time.Duration) {
 		now, times = times[0], times[1:]
