@@ -22,6 +22,8 @@ const (
 	mostCalled = 1 << 17
 	// The first call waits no longer once the claims that still get votes are one for every stragglerShare that do not.
 	stragglerShare = 10
+	// Keepers call every claim if committees are this many times as fast. That costs at most half as long again as the best split.
+	muchFaster = 2
 )
 
 // timedJobs sums the jobs that a keeper has run in an epoch.
@@ -116,7 +118,8 @@ func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 	})
 }
 
-// worthCalling returns the costliest claims, so many that their second committees and the keeper finish together. A sample
+// worthCalling returns the costliest claims, so many that their second committees and the keeper finish together. If committees
+// are much faster, it returns all: the first round's time includes every queue, and what is left by mistake takes the keeper long. A sample
 // costs validators 64 times what it costs a keeper, so it returns none unless they spare the keeper as long as the first round took.
 func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration, liveKeepers int) (claims []uint32) {
 	spare := e.spareVotes(counts)
@@ -126,6 +129,8 @@ func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration, liveKe
 	// These are the times that one sample adds. A call lists about as many samples of every other keeper as of this one.
 	keeperCost := float64(e.usualSampleTime()) / float64(e.workers)
 	committeeCost := float64(firstRound) * secondCheckers * float64(liveKeepers) / (float64(e.voted) * committee.Slots * vote.Window)
+	// A few late votes make every claim's last one late, so this goes by the mean vote.
+	callsAll := muchFaster*committeeCost*e.voteTimes/float64(e.votes)/float64(firstRound) < keeperCost
 	ownSamples, calledSamples := e.samplesLeft()
 	keeperTime, committeeTime := keeperCost*float64(ownSamples), float64(callDelay)+committeeCost*float64(calledSamples)
 	slices.SortFunc(e.calls.gaps, func(a, b gap) int { return cmp.Or(cmp.Compare(b.listed, a.listed), cmp.Compare(b.claim, a.claim)) })
@@ -135,7 +140,7 @@ func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration, liveKe
 			continue
 		}
 		keeperTime, committeeTime = keeperTime-keeperCost*float64(g.own), committeeTime+committeeCost*float64(g.own)
-		if committeeTime > keeperTime || len(claims) == mostCalled {
+		if committeeTime > keeperTime && !callsAll || len(claims) == mostCalled {
 			break
 		}
 		claims, spared = append(claims, g.claim), spared+keeperCost*float64(g.own)

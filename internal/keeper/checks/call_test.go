@@ -55,6 +55,24 @@ func TestStalledClaimsAreCalledTogetherWhileTheirBondedSamplesWait(t *testing.T)
 	}
 }
 
+func TestCommitteesThatAreMuchFasterGetAllClaimsInOneCall(t *testing.T) {
+	testmode.Full(t)
+	const hosts, silent, late = 400, 100, 20
+	w := newWorld(t, 4, equalWeights(hosts), 0)
+	w.sampleTime = 5 * ms
+	w.asOnAModule()
+	w.open(w.Hosts)
+	w.vote(w.Hosts[silent+late:], protocol.FirstRound, time.Second, 2*time.Second)
+	w.vote(w.Hosts[silent:silent+late], protocol.FirstRound, 2*time.Second, 3*time.Second)
+	for w.counts().GetCalled() == 0 && w.now < 10*time.Second {
+		w.step()
+	}
+	w.runTo(w.now + 100*ms)
+	if 10*w.counts().GetCalled() < 9*hosts {
+		t.Errorf("after %v, the first call left many claims out: {%v}", w.now, w.counts())
+	}
+}
+
 // Every slot votes, so each claim's tally is complete by itself, with no silence to wait for.
 func TestClaimsThatStallOneByOneAreGatheredIntoFewCalls(t *testing.T) {
 	testmode.Full(t)

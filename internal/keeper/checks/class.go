@@ -91,6 +91,8 @@ type epoch struct {
 	// voted counts the claims that have had a vote, and votes their votes. lastVotes sums the times from the seed to the latest of each.
 	voted, votes int
 	lastVotes    time.Duration
+	// voteTimes sums the nanoseconds from the seed to every vote.
+	voteTimes float64
 	// allowance is how many samples keepers may still run early for each open claim.
 	allowance int
 	rulings   landings
