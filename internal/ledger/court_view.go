@@ -23,6 +23,9 @@ func (v *View) Glance(claim uint32) court.Glance { return v.court.Glance(claim) 
 // SecondReach returns the samples that a called claim's second committee can cover, if only those vote who have done so before.
 func (v *View) SecondReach(claim uint32) vote.Samples { return v.sitting().SecondReach(claim) }
 
+// SecondVotes returns how many votes of second committees have counted, perhaps with those of later entries.
+func (v *View) SecondVotes() uint64 { return v.sitting().SecondVotes() }
+
 // Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.
 func (v *View) Opened(claim uint32) (vote.Brief, *vote.Outputs) { return v.sitting().Opened(claim) }
 

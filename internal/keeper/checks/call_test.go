@@ -73,6 +73,29 @@ func TestCommitteesThatAreMuchFasterGetAllClaimsInOneCall(t *testing.T) {
 	}
 }
 
+func TestCalledSamplesWaitWhileSecondVotesPourIn(t *testing.T) {
+	testmode.Full(t)
+	const hosts, silent = 400, 100
+	w := newWorld(t, 4, equalWeights(hosts), 0)
+	w.sampleTime = 2 * ms
+	w.open(w.Hosts)
+	w.vote(w.Hosts[silent:], protocol.FirstRound, 500*ms, 600*ms)
+	for w.counts().GetCalled() == 0 && w.now < 5*time.Second {
+		w.step()
+	}
+	from, to := w.now+200*ms, w.now+600*ms
+	w.vote(w.Hosts[silent:], protocol.SecondRound, from, to)
+	w.wantFinalBy(to + time.Second)
+	for _, r := range w.ran {
+		if r.kind == called && from+20*ms < r.at && r.at < to {
+			t.Fatalf("keeper %d began called samples at %v, among the votes", r.keeper, r.at)
+		}
+	}
+	if 2*w.counts().GetCalled() < hosts {
+		t.Errorf("few claims were called: {%v}", w.counts())
+	}
+}
+
 // Every slot votes, so each claim's tally is complete by itself, with no silence to wait for.
 func TestClaimsThatStallOneByOneAreGatheredIntoFewCalls(t *testing.T) {
 	testmode.Full(t)

@@ -67,8 +67,9 @@ type epoch struct {
 	seedSeen, lastAsked time.Duration
 	// listened is a clock that stands still while the keeper is behind, and until busyUntil. Silences are measured by it.
 	listened, busyUntil time.Duration
-	// counted is the epoch's counts when the planner was last asked.
-	counted *pb.Counts
+	// counted and secondVotes are the epoch's counts when the planner was last asked.
+	counted     *pb.Counts
+	secondVotes uint64
 	// lastProgress is what that clock showed when some claim's cover last changed.
 	lastProgress time.Duration
 	// claims is by index in the whole list. Only those of the part are this planner's.

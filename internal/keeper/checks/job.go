@@ -69,6 +69,10 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew)
 	var tasks []task
 	for room > 0 && len(e.queue) > 0 {
 		head := &e.queue[0]
+		// Votes that queue for this keeper will cover these samples, and would only wait for the cores that ran them.
+		if head.kind == called && now < e.busyUntil {
+			break
+		}
 		if head.kind >= takenOver && e.rulingsAreSlow(now) {
 			break
 		}

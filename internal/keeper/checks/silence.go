@@ -35,14 +35,15 @@ func (p *classPlanner) listen(view *ledger.View, now Moment) {
 	votes, openings := counts.GetSlotsVoted()-e.counted.GetSlotsVoted(), counts.GetOpened()-e.counted.GetOpened()
 	// A committee has as many slots as a claim has samples.
 	voteWorth := max(voteTime, e.usualSampleTime()/time.Duration(e.workers*max(len(now.Live), 1)))
-	worth := time.Duration(votes)*voteWorth + time.Duration(openings)*openingTime
+	secondVotes := view.SecondVotes()
+	worth := time.Duration(votes)*voteWorth + time.Duration(openings)*openingTime + time.Duration(secondVotes-e.secondVotes)*voteTime
 	// What a burst leaves over bridges the gap to the next, but must add little to the wait after the last.
 	longestGap := (now.Now - e.seedSeen) / leastQuietDivisor
 	e.busyUntil = min(max(e.busyUntil, e.lastAsked)+worth, now.Now+longestGap)
 	if !now.Behind {
 		e.listened += max(now.Now-e.busyUntil, 0)
 	}
-	e.lastAsked, e.counted = now.Now, counts
+	e.lastAsked, e.counted, e.secondVotes = now.Now, counts, secondVotes
 }
 
 // stalled reports whether keepers should stop waiting for a claim's first committee.

@@ -45,9 +45,14 @@ func (s *Sitting) countVotes(b *Ballot) (counted int) {
 	}
 	if b.round.Number == protocol.FirstRound {
 		s.counts().SlotsVoted += uint64(marked)
+	} else {
+		s.secondVotes.Add(uint64(counted))
 	}
 	return counted
 }
+
+// SecondVotes returns how many votes of second committees have counted so far.
+func (c *Court) SecondVotes() uint64 { return c.secondVotes.Load() }
 
 // judgeVote gives the i-th vote of a ballot its fate.
 func (s *Sitting) judgeVote(b *Ballot, i int) pb.Fate {

@@ -79,6 +79,8 @@ type Court struct {
 	late []lateVotes
 	// callers holds a value of that type, once a call has counted.
 	callers atomic.Value
+	// secondVotes counts those that have counted. It is no part of the record.
+	secondVotes atomic.Uint64
 	// complete is how many of the first claims are known to lack no owed vote. It is for Apply alone.
 	complete uint32
 	// touched lists the claims that the entry being applied may have changed.
