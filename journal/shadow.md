@@ -27,7 +27,7 @@ We wrote this list before the code. The row on backups was still wrong at first.
 | payouts | Credits are refused, so there is nothing to pay. Addresses can wait out their delay early. | Balances are deposits, not earnings, and are not held, as at a genesis. |
 | backups | | The command succeeds only once the backups have its orders. |
 | refounding | The shadow and the rows so far pass on. | So does the list's hash, by which a repeat knows itself. |
-| upgrades | Only a genesis of rules 7 begins one, so no host of version 6 meets a bond of 0. | |
+| upgrades | Only a genesis of rules 7 begins one. Hosts of version 6 refuse a bond of 0, and so are absent. | |
 | bans | as ever | A banned host gets its balance, and no weight. |
 | signed weights | The head says that no bond stands behind them. | The table is what it would have been. |
 
@@ -77,6 +77,8 @@ The cost is that a latecomer has full pay at once, but a newcomer's votes. Givin
 - **That committees would form by themselves.** The first runs with 4,000 hosts passed every check, and had none: a network that starts empty stays small until the operator says otherwise. That is right for a shadow, whose first hosts could fill every committee. The guide now has the step, and `go-live` says if it is still to do.
 - **That a repeat can just read the record.** It then left a stalled cancellation alive, and said "done" while no backup had the switch. A repeat now sends one row, which keepers take or refuse only once the backups have caught up.
 - **That the new order waited for backups.** The test that lists every field of an order found that it did not.
+- **That the review of settings could judge the file as it stood.** It assumes that a short host has settled at a lower score. The switch locks the bond of its whole weight, so a tester's hosts with one bond and a bit passed the guard, and earned nothing for two epochs. The guard now locks that bond too, and counts all the work that funds would cap.
+- **That funds need judging only once.** A higher bond, ordered between the command and its settlement, locked everybody out with no warning. While rows are loaded, a change of settings now needs `--force`.
 
 ## Checks
 

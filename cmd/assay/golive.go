@@ -95,7 +95,7 @@ func printSwitch(w io.Writer, plan *operator.Switch) {
 		fmt.Fprintln(w, "Keepers run every sample, and will go on so until `assay params --small-below` turns committees on.")
 	}
 	if len(plan.Lockouts) > 0 {
-		fmt.Fprintf(w, "%d of those, with %.1f%% of the work, could not go on claiming:\n", len(plan.Lockouts), 100*plan.LockedShare)
+		fmt.Fprintf(w, "%d of those could not claim in full, which would lose %.1f%% of the work:\n", len(plan.Lockouts), 100*plan.LockedShare)
 	}
 	for _, l := range plan.Lockouts[:min(len(plan.Lockouts), mostListed)] {
 		fmt.Fprintf(w, "  %s %s\n", accountLabel(l.Account), l.Cause)

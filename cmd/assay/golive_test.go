@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/signing"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/parallel"
@@ -91,6 +93,43 @@ func TestGoLiveRefusesLikelyMistakesAndLoadsNothing(t *testing.T) {
 	playWith(c, c.Hosts[:3]...)
 	expectOn(t, c, statusCommand(), 0, "in shadow")
 	expectOn(t, keepertest.New(t, keepertest.Options{}), goLiveCommand(), exitBadInput, "not founded with --shadow", "--hosts", file)
+}
+
+func TestGoLiveCountsTheBondThatTheSwitchLocks(t *testing.T) {
+	t.Parallel()
+	c := inShadow(t)
+	playWith(c, c.Hosts[0])
+	// A score of 256 has a bond of 15,120, and stakes 256 more.
+	for balance, want := range map[int]string{30_495: "100.0% of the work", 30_496: ""} {
+		code := min(len(want), 1) * exitBadInput
+		expectOn(t, c, goLiveCommand(), code, want, "--dry-run", "--hosts", fileHolding(t, fmt.Sprintf("name,weight,balance\nhost-0,1,%d\n", balance)))
+	}
+	expectOn(t, c, paramsCommand(), 0, "", "--min-score", "100")
+	expectOn(t, c, goLiveCommand(), exitBadInput, "could claim 184 of its 256", "--hosts", fileHolding(t, "name,weight,balance\nhost-0,1,29050\n"))
+}
+
+func TestSettingsStayAsGoLiveJudgedThemUntilItsSettlement(t *testing.T) {
+	t.Parallel()
+	c := inShadow(t)
+	playWith(c, c.Hosts[:3]...)
+	expectOn(t, c, goLiveCommand(), 0, "", "--hosts", fileHolding(t, oldHosts))
+	expectOn(t, c, paramsCommand(), exitBadInput, "go-live --cancel", "--bond-fixed", "60000")
+	expectOn(t, c, goLiveCommand(), 0, "", "--cancel")
+	expectOn(t, c, paramsCommand(), 0, "", "--bond-fixed", "60000")
+	expectOn(t, c, goLiveCommand(), exitBadInput, "100.0% of the work", "--hosts", fileHolding(t, oldHosts))
+}
+
+func TestADraftToGoLiveIsNotSentUnderOtherSettings(t *testing.T) {
+	t.Parallel()
+	s := shopOn(t, inShadow(t), new(sync.Map))
+	d := s.startDrafting(s.c.Layout.OperatorKey(), "go-live --hosts OLD --force")
+	s.do("params --bond-fixed 60000")
+	s.changesNothing("the signed draft", func() {
+		s.do(d.sign)
+		if err := d.wait(); !errors.Is(err, operator.ErrNotSent) {
+			t.Errorf("the command gives %v", err)
+		}
+	})
 }
 
 func TestRunsAtOnceLoadJustOneOfTheirFiles(t *testing.T) {

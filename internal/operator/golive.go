@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
 	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -28,7 +29,7 @@ type Switch struct {
 	// Balances is the file's sum, and EpochCost what the hosts that have scores would earn in an epoch.
 	Balances  uint64
 	EpochCost float64
-	// Lockouts are the hosts with scores that could not go on claiming, and LockedShare is their share of that cost.
+	// Lockouts are the hosts with scores that could not claim those in full, and LockedShare is the part of all work that they would lose.
 	Lockouts    []Lockout
 	LockedShare float64
 	// Small is set if too few hosts have scores for the main class to have committees.
@@ -42,12 +43,12 @@ type Switch struct {
 // Objection says why the switch is likely to be a mistake, or returns nil.
 func (s *Switch) Objection() error {
 	switch joined, _ := Turnout(s.Compared, Joined); {
-	case s.LiveEpoch > 0 || s.now.GetShadow().GetLength() > 0: // it was judged when it began
+	case s.LiveEpoch > 0:
 		return nil
-	case joined == 0:
+	case joined == 0 && s.now.GetShadow().GetLength() == 0: // a network that takes over a part of the list has no scores yet
 		return errors.New("no host of the file has had a claim accepted lately")
 	case s.LockedShare > maxLockedShare:
-		return fmt.Errorf("hosts with %.1f%% of the work could not go on claiming", 100*s.LockedShare)
+		return fmt.Errorf("%.1f%% of the work could not be claimed", 100*s.LockedShare)
 	case s.EpochCost > float64(s.Balances):
 		return errors.New("one epoch would pay more than all hosts hold, which looks like a typo in the reward; see `assay params`")
 	}
@@ -156,28 +157,47 @@ func (m *survey) importList(rows []weights.MarketRow, whole []uint64) (list []*p
 	return list, admissions, nil
 }
 
-// foresee gives the market's accounts their balances, and sees who could claim with them.
+// foresee sees who could claim how much in the first paid epoch.
 func (s *Switch) foresee(m *survey, list []*pb.ImportRow) {
+	balances := map[string]uint64{}
 	for _, row := range list {
 		s.Balances += row.GetBalance()
-		if a := m.byKey[string(row.GetHost())]; a != nil {
-			a.Balance = row.GetBalance()
-		}
+		balances[string(row.GetHost())] = row.GetBalance()
 	}
-	var locked float64
+	var lost float64
 	for _, name := range protocol.Classes(m.now.GetEpoch()) {
 		class := m.classes[name]
-		for i, cause := range class.causes(class.hosts, class.params) {
-			reward := float64(class.reward(class.hosts[i], class.params))
-			s.EpochCost += reward
+		for i, cause := range class.causes(withAmpleFunds(class.hosts), class.params) {
+			a := class.hosts[i]
+			var claimable uint64
+			if cause == "" {
+				claimable, cause = class.claimableWith(a, balances[string(a.GetKey())])
+			}
+			reward := class.reward(a, class.params)
+			s.EpochCost += float64(reward)
+			lost += float64(reward - class.earned(claimable, class.params))
 			if cause != "" {
-				s.Lockouts, locked = append(s.Lockouts, Lockout{class.hosts[i], cause}), locked+reward
+				s.Lockouts = append(s.Lockouts, Lockout{a, cause})
 			}
 		}
 	}
 	main := m.classes[protocol.MainClass]
 	s.Small = len(main.hosts) < int(main.params.GetSmallBelow())
-	s.LockedShare = locked / max(s.EpochCost, 1)
+	s.LockedShare = lost / max(s.EpochCost, 1)
+}
+
+// claimableWith returns how much of its score a host can stake once the switch has locked the bond of its weight, and the cause if that is not all.
+func (c classSurvey) claimableWith(a *pb.Account, balance uint64) (score uint64, cause string) {
+	score = c.score(a, c.params)
+	bond := protocol.Bond(c.params, max(a.GetWeight(), score))
+	affordable := protocol.Affordable(c.params, balance-min(balance, bond))
+	if affordable >= score {
+		return score, ""
+	}
+	if affordable < c.params.GetMinScore() {
+		affordable = 0
+	}
+	return affordable, fmt.Sprintf("could claim %d of its %d: two bonds and a fee are %d, and it has %d", affordable, score, bond+protocol.Stake(c.params, score), balance)
 }
 
 // GoLive loads the rows of a switch that the record lacks, and returns the first paid epoch. One signing covers all its orders.
@@ -187,6 +207,9 @@ func (o Operator) GoLive(ctx context.Context, s *Switch) (liveEpoch uint64, _ er
 		papers = append(papers, o.paperOf(s.now, order))
 	}
 	if err := o.Sign(ctx, nil, papers...); err != nil {
+		return 0, err
+	}
+	if err := o.checkStillJudged(ctx, s); err != nil {
 		return 0, err
 	}
 	var refusal error
@@ -207,6 +230,19 @@ func (o Operator) GoLive(ctx context.Context, s *Switch) (liveEpoch uint64, _ er
 		return liveEpoch, err
 	}
 	return 0, cmp.Or(refusal, pb.Refuse(pb.Reason_REASON_CONFLICT, "going live was cancelled meanwhile, so the network stays in shadow"))
+}
+
+// checkStillJudged refuses a switch if the settings have changed during its signing, which may take days.
+func (o Operator) checkStillJudged(ctx context.Context, s *Switch) error {
+	now, err := o.settings(ctx)
+	if err != nil || s.LiveEpoch > 0 {
+		return err
+	}
+	sameClass := func(a, b *pb.Class) bool { return proto.Equal(a.GetParams(), b.GetParams()) }
+	if !proto.Equal(now.GetNextParams(), s.now.GetNextParams()) || !slices.EqualFunc(now.GetNextClasses(), s.now.GetNextClasses(), sameClass) {
+		return fmt.Errorf("%w: the settings have changed since the balances were judged, so repeat the command", ErrNotSent)
+	}
+	return nil
 }
 
 // CancelSwitch drops the rows that are loaded, and voids any that are on their way.

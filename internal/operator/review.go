@@ -27,8 +27,8 @@ type Review struct {
 	Hosts       int
 	LockedShare float64
 	// Guessed counts those with no recent score, whose weight was taken for one.
-	Guessed      int
-	unpaid, typo error
+	Guessed                int
+	unpaid, typo, unjudged error
 }
 
 // Lockout is a host that a change keeps from claiming.
@@ -43,7 +43,7 @@ func (r *Review) Objection() error {
 	if r.LockedShare > maxLockedShare {
 		locks = fmt.Errorf("the change locks out %.1f%% of the weight", 100*r.LockedShare)
 	}
-	return errors.Join(locks, r.unpaid, r.typo)
+	return errors.Join(locks, r.unpaid, r.typo, r.unjudged)
 }
 
 // Review foresees what new settings would do to the hosts that hold weight. It needs no key. module is theirs, if they name a new one.
@@ -128,9 +128,7 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 	f := forecast{measured: speeds, weightUnits: cmp.Or(now.GetTableOrigin().GetParams(), open)}
 	slices.SortStableFunc(accounts, func(a, b *pb.Account) int { return cmp.Compare(b.GetWeight(), a.GetWeight()) })
 	if open.GetShadow() {
-		for _, a := range accounts {
-			a.Balance = math.MaxInt64 // funds are judged when they are loaded
-		}
+		accounts = withAmpleFunds(accounts) // they are judged when they are loaded
 	}
 	unchanged, changed := f.pooled(accounts, next, now.GetTableOrigin()), f.pooled(accounts, proposed, now.GetTableOrigin())
 	before, after := unchanged.causes(accounts, next), changed.causes(accounts, proposed)
@@ -155,6 +153,9 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 		}
 	}
 	r.typo = errors.Join(r.typo, past.checkFirstReward(proposed, epochCost))
+	if protocol.InShadow(now.GetShadow()) && now.GetShadow().GetLength() > 0 && !proto.Equal(proposed, next) {
+		r.unjudged = errors.New("go-live has judged its balances by the present settings: run `assay go-live --cancel`, change them, and go live again")
+	}
 	r.LockedShare = float64(locked) / float64(max(total, 1))
 	if losers > 0 {
 		r.unpaid = fmt.Errorf("%d of %d hosts would pay more than they earn", losers, len(accounts))
@@ -162,6 +163,14 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 		r.unpaid = errNoReward
 	}
 	return r
+}
+
+// withAmpleFunds changes accounts so that funds keep none from claiming.
+func withAmpleFunds(accounts []*pb.Account) []*pb.Account {
+	for _, a := range accounts {
+		a.Balance = math.MaxInt64
+	}
+	return accounts
 }
 
 var errNoReward = errors.New("with a reward of 0, hosts work for nothing")
