@@ -1,5 +1,7 @@
 # The target, played
 
+> **Later:** [Where the time goes](where-the-time-goes.md) has version 7 at this size.
+
 **Result.** 100,000 hosts on a module of 1 ms a unit were settled through the target's bad day, with every claim final after **367 s of 600**. Keepers had only the binary. Neither the silence nor the lost site cost a running host any pay. But **the goal of 0.1% was missed**: hosts lost 1.06% in the work phase, before any fault.
 
 ## The questions
@@ -12,7 +14,7 @@
 
 ## Method
 
-[bench/scale](../bench/scale/README.md#the-target) has the commands. There were 84 virtual machines with 488 cores: five keepers of 8, 30 relays of 2, 48 machines of 8 for the hosts, and an observer.
+`bench/scale/README.md` at commit f0e808ab has the commands. There were 84 virtual machines with 488 cores: five keepers of 8, 30 relays of 2, 48 machines of 8 for the hosts, and an observer.
 
 - Keepers and relays stood in three sites 80 ms apart. Each host had its own connections, which its swarm delayed by a round trip of 20 to 300 ms.
 - The work phase was a minute. Scores were 257 to 100,478, with a mean of 512, and the heaviest 6,431 hosts were silent.

@@ -17,7 +17,7 @@ Version 7 has run with 24,000 hosts on a trivial puzzle, and with 2,000 on a mod
 - The machines were AMD EPYC that differed twofold in speed, and other tenants took up to half of some. Traffic went through software tunnels, which use cores. Relays were pinned to 20 cores, and their machines had 20 more, which the tunnels could use.
 - Windows were 80 s on the calm day and 120 to 150 s on the bad one, not 600, since a run lasts its whole window. A short one only makes keepers stop waiting for votes sooner.
 - **Times run from the end of the work.** `assay check` counts from the freeze of the snapshot, and so leaves out the closing notes.
-- **The limit** is the longer of two counts. One is what keepers cannot avoid: two spot samples a claim, twice for a lost keeper's, at a unit's time on an idle machine, and 15 µs for each signature. The other is the trips that the farthest host takes in turn, and its samples.
+- **The limit** is the longer of two counts. One is what keepers cannot avoid: two spot samples a claim and those that neither committee covers, twice for a lost keeper's, at a unit's time on an idle machine, and 15 µs for each signature. The other is the trips that the farthest host takes in turn, and its samples.
 
 ## The first tables
 

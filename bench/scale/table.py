@@ -10,13 +10,15 @@ import csv
 import json
 import sys
 from collections.abc import Callable, Iterable, Sequence
+from math import comb, prod
 from pathlib import Path
 from statistics import mean, median
 from typing import Any
 
 Row = dict[str, float]
 
-SPOT_SAMPLES = 2  # of each claim, which no vote covers
+SAMPLES, SPOT_SAMPLES = 128, 2  # of a claim; no vote covers the second kind
+COVERS = ((7, 9), (41, 64))  # in each round, so many of so many slots cover a sample
 SIGNATURE_S = 15e-6  # to check one in a batch
 TRIPS_A_COMMIT = 3
 IDLE = 0.005  # of a core
@@ -37,6 +39,12 @@ def percentile(values: Sequence[float], percent: float) -> float:
 
 def pairs(line: str) -> Row:
     return {key: float(value) for key, _, value in (word.partition("=") for word in line.split() if "=" in word)}
+
+
+def left_to_keepers(silent: float) -> float:
+    """Return how many samples of a claim neither committee can cover, on average."""
+    too_few = (sum(comb(slots, votes) * (1 - silent)**votes * silent**(slots - votes) for votes in range(need)) for need, slots in COVERS)
+    return SPOT_SAMPLES + (SAMPLES - SPOT_SAMPLES) * prod(too_few)
 
 
 def seconds(duration: str) -> float:
@@ -107,13 +115,14 @@ class Run:
         keepers, live, network = len(self.plan["keepers"]), len(self.running("keeper")), self.plan["scenario"]["network"]
         rounds = 2 if self.times["called"] else 1
         # Two keepers stand in for each that is lost. Each keeper checks a host's note and its ballots.
-        samples = SPOT_SAMPLES * len(self.claims) * (2 * keepers - live) / keepers
+        silent = sum(group.get("weight_share", 0) for group in self.plan["scenario"].get("group", []) if group["behaviour"] == "silent")
+        samples = left_to_keepers(silent) * len(self.claims) * (2 * keepers - live) / keepers
         computing = samples * median(self.units) / self.cores("keeper", "checker")
         computing += live * len(self.claims) * (1 + rounds) * SIGNATURE_S / self.cores("keeper")
         commit, trip = TRIPS_A_COMMIT * seconds(network["keeper_delay"]), 2 * seconds(network["host_delay"])
         # The notes, the freeze and the seed; then for each round the news, the briefs and the ballot.
         steps = 3 * commit + rounds * (2 * trip + commit) + (rounds - 1) * commit + validators
-        return (f"{max(computing, steps):.1f} s. The spot samples and signatures take {computing:.1f} s of {self.cores('keeper', 'checker'):.0f} cores."
+        return (f"{max(computing, steps):.1f} s. Signatures, and the samples that no committee covers, take {computing:.1f} s of {self.cores('keeper', 'checker'):.0f} cores."
                 f" Trips and validators' samples take {steps:.1f} s in turn")
 
     def show_phases(self) -> None:
