@@ -30,7 +30,7 @@ There were 10 relays of 2 cores.
 | result |  |
 | --- | --- |
 | the number | **32.6 s**: a p99 of 30.8 s, and 1.7 s for the samples that hosts skipped |
-| the limit | 6.7 s. The spot samples and signatures take 6.7 s of 48 cores. Trips and validators' samples take 2.8 s in turn |
+| the limit | 6.7 s. Signatures, and the samples that no committee covers, take 6.7 s of 48 cores. Trips and validators' samples take 2.8 s in turn |
 | checks | 0 promises broken, 0 honest claims lost, 0 of 120 false ones accepted |
 | pay lost | 0.25%, and 25.3% by the worst host. Claims hold 98.65% of the whole phase's work |
 | a unit on keepers' idle machines | 0.96 to 1.83 ms, median 1.51 |
@@ -85,7 +85,7 @@ The heaviest quarter was silent. The leader's site was frozen for good 2 s after
 | result |  |
 | --- | --- |
 | the number | none: a p99 of 115.6 s, and 5.0 s for the samples that hosts skipped |
-| the limit | 12.0 s. The spot samples and signatures take 12.0 s of 32 cores. Trips and validators' samples take 6.9 s in turn |
+| the limit | 17.2 s. Signatures, and the samples that no committee covers, take 17.2 s of 32 cores. Trips and validators' samples take 6.9 s in turn |
 | checks | 0 promises broken, 3214 honest claims lost, 0 of 119 false ones accepted |
 | pay lost | 6.80%, and 100.0% by the worst host. Claims hold 95.26% of the whole phase's work |
 | a unit on keepers' idle machines | 0.95 to 1.82 ms, median 1.42 |

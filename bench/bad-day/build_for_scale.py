@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Builds the programs of target.toml into bin/shortcut. Run it from the top of the checkout. It needs go, clang and lld.
+"""Builds the programs of bench/scale/target.toml into bin/shortcut. Run it from the top of the checkout. It needs go, clang and lld.
 
-Keepers get the checkout's own program. Hosts get the shortcut of bench/bad-day, and run a module's units in batches, as they
+Keepers get the checkout's own program. Hosts get the shortcut, and run a module's units in batches, as they
 do a built-in puzzle's. Their timers and locks cost 10 µs a sample: nothing beside a real unit, but 20 s when 500 hosts share a core.
 """
 import shutil
@@ -9,7 +9,6 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.append(str(Path(__file__).resolve().parents[1] / "bad-day"))
 import programs  # noqa: E402
 
 FOLDER = Path("bin/shortcut").resolve()
