@@ -128,6 +128,8 @@ type Call[S comparable] struct {
 	// sleepUntil is the end of the last Wait, and excused how much time the call has allowed for running late itself.
 	sleepUntil time.Time
 	excused    time.Duration
+	// runsLate is set while it does so.
+	runsLate bool
 }
 
 // NewCall returns a call that begins now.
@@ -162,32 +164,29 @@ func (c *Call[S]) Next(now time.Time, event Event[S]) Step[S] {
 	lateness := now.Sub(c.sleepUntil)
 	wokeLate := event.Kind == Look && !c.sleepUntil.IsZero() && lateness > LeastDelay/copyGrowth
 	c.sleepUntil = time.Time{}
-	switch {
-	case len(c.then) > 0:
+	if len(c.then) > 0 {
 		step := c.then[0]
 		c.then = c.then[1:]
 		return step
-	case wokeLate && len(c.tries) > 0 && c.excused < Limit/2:
+	}
+	rules := []func() (Step[S], bool){c.endTry, c.ping, c.reconnect, c.leaveHome, c.giveUp, c.sendHeld, c.enter, c.redial}
+	c.runsLate = wokeLate && len(c.tries) > 0 && c.excused < Limit/2
+	if c.runsLate {
 		// In a process that is short of cores, the answer may lie unread.
 		c.excused += LeastDelay + min(lateness, LongestQuiet)
-		c.wakeAt = now.Add(LeastDelay)
-	default:
-		if step, found := c.decide(); found {
+		c.wakeAt, rules = now.Add(LeastDelay), nil
+	}
+	if c.runsLate && c.Streamed {
+		// A greeting by its other path costs no dial, and shows how long the process takes to read an answer.
+		rules = append(rules, c.ping, c.sendHeld, c.enter)
+	}
+	for _, rule := range rules {
+		if step, found := rule(); found {
 			return step
 		}
 	}
 	c.sleepUntil = c.wakeAt
 	return Step[S]{Do: Wait, Until: c.wakeAt}
-}
-
-// decide returns the first step that is due.
-func (c *Call[S]) decide() (Step[S], bool) {
-	for _, rule := range [...]func() (Step[S], bool){c.endTry, c.ping, c.reconnect, c.leaveHome, c.giveUp, c.sendHeld, c.enter, c.redial} {
-		if step, found := rule(); found {
-			return step, true
-		}
-	}
-	return Step[S]{}, false
 }
 
 // reached reports whether a time has come. If not, the call wakes by then.
@@ -250,11 +249,11 @@ func (c *Call[S]) noteGreeting(t *try[S]) {
 	if t.ConnectedAt.After(t.beganAt) {
 		took = min(took, t.Handshake) // the dial may have waited out an outage
 	}
-	factor := time.Duration(SlowFactor)
-	if c.Bytes >= Segment && took > c.ownDelay {
-		factor = copyGrowth // a full link drops packets, and TCP then waits for several round trips
+	delay := SlowFactor * took
+	if c.Bytes >= Segment && took > max(c.ownDelay, c.crowdQueue()) { // no crowd explains it
+		delay = copyGrowth * took // a full link drops packets, and TCP then waits for several round trips
 	}
-	t.stage, t.dueAt, t.asksDelay = greeted, c.now, min(factor*took, Limit)
+	t.stage, t.dueAt, t.asksDelay = greeted, c.now, min(delay, Limit)
 }
 
 func (c *Call[S]) noteAnswer(t *try[S]) {

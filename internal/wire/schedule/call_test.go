@@ -217,6 +217,32 @@ func TestACallThatRunsLateBlamesNoServerUntilItKeepsTimeAgain(t *testing.T) {
 	}
 }
 
+// Validators keep their cores busy from the seed on, and a site may freeze just then.
+func TestAnUploadSoonLeavesAFrozenHomeByItsOtherPath(t *testing.T) {
+	const home, unconnected, spare = 0, 1, 2
+	for name, test := range map[string]struct{ lateness, greeting, within time.Duration }{
+		"the path was lately left": {0, time.Millisecond, 3 * time.Second},
+		"the process runs late":    {100 * time.Millisecond, 100 * time.Millisecond, 3 * time.Second},
+		"the greeting is slow":     {0, 2 * time.Second, 7 * time.Second},
+	} {
+		terms := Terms{Hosts: 100_000, Servers: 20, Slowdown: 1, Bytes: 30 * Segment, Left: time.Minute, Queue: 20 * time.Second, Streamed: true}
+		call, now := NewCall[int](dawn, terms, new(Memory)), dawn
+		servers := []Server[int]{{ID: home, Connected: true}, {ID: unconnected}, {ID: spare, Connected: true}}
+		for step := (Step[int]{}); step.Do != Send || step.Server == home; {
+			event := Event[int]{Servers: servers}
+			if step.Do == Greet {
+				now, event.Kind, event.Server = now.Add(test.greeting), Greeted, step.Server
+			}
+			if step = call.Next(now, event); step.Do == Wait {
+				now = step.Until.Add(test.lateness)
+			}
+		}
+		if took := now.Sub(dawn); !call.Holds(spare) || took > test.within {
+			t.Errorf("if %s, the copy leaves after %v; by the other path: %v", name, took, call.Holds(spare))
+		}
+	}
+}
+
 // Each call has a try open at the server that has just failed the other.
 func TestTwoCallsDoNotMoveTheirClientToAndFro(t *testing.T) {
 	memory, now := new(Memory), dawn

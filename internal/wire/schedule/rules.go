@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Each rule returns its step if that is due, and otherwise notes when it may be. Call.decide has their order.
+// Each rule returns its step if that is due, and otherwise notes when it may be. Call.Next has their order.
 
 // endTry drops a try that has failed, or is of no more use.
 func (c *Call[S]) endTry() (Step[S], bool) {
@@ -98,7 +98,7 @@ func (c *Call[S]) leaveHome() (Step[S], bool) {
 	if len(c.tries) > 0 { // a server that the call has reached meanwhile
 		return c.move(c.tries[len(c.tries)-1].ID, v.failure), true
 	}
-	next, found := c.nextServer()
+	next, found := c.nextServer(true)
 	if v.failure == silent && (!found || c.visits[next.ID] != nil) {
 		// One that refuses is a better home than one that hangs.
 		for _, s := range c.servers[1:] {
@@ -168,10 +168,11 @@ func (c *Call[S]) hasUntried() bool {
 }
 
 // nextServer returns the best server but the home that the call has not tried, or else the one that it tried longest ago, once that has rested.
-func (c *Call[S]) nextServer() (next Server[S], found bool) {
+func (c *Call[S]) nextServer(mayDial bool) (next Server[S], found bool) {
 	for _, s := range c.servers[1:] {
 		v := c.visits[s.ID]
 		switch {
+		case !s.Connected && !mayDial:
 		case v == nil:
 			return s, true
 		case c.tryAt(s.ID) != nil || v.failure == Denied || !c.reached(v.restUntil):
@@ -248,8 +249,8 @@ func (c *Call[S]) enter() (Step[S], bool) {
 	if len(c.tries) == 0 && !denied || !c.all(c.lateAt) {
 		return Step[S]{}, false
 	}
-	next, found := c.nextServer()
-	if !found || !next.Connected && !denied && !c.mayDial() {
+	next, found := c.nextServer(denied || c.mayDial())
+	if !found {
 		return Step[S]{}, false
 	}
 	// The budget spares servers that are busy, and must not keep a call among those that are dead.
@@ -275,7 +276,7 @@ func (c *Call[S]) mayDial() bool {
 			return false
 		}
 	}
-	return true
+	return !c.runsLate
 }
 
 // begin opens a try. A copy is greeted first, so that none goes to a server that hangs, or over a link that is full.
