@@ -42,6 +42,12 @@ func makeCall(ctx context.Context, c *Client, name string) error {
 	case "ListAccounts":
 		_, err := c.WeightedAccounts(ctx)
 		return err
+	case "ProveWeight":
+		_, _, err := c.ProveWeight(ctx, 1, "host")
+		return err
+	case "ListWeights":
+		_, _, err := c.Weights(ctx, 1)
+		return err
 	case "Export":
 		return firstError(c.Export(ctx, 1))
 	case "StreamFacts":
