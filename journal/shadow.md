@@ -19,7 +19,7 @@ We wrote this list before the code. The row on backups was still wrong at first.
 | procedure | in shadow | at the switch |
 | --- | --- | --- |
 | owners | Their orders are free, so they may open no account: 4,096 machines for each admitted key would be no bound. | A machine's balance becomes its allowance, or the first sweep would take it. An owner gets no weight. |
-| classes, trials | Each class has no prices. | Each has its own scale. An absent host is in main, and its weight is worth nothing in another class. |
+| classes, trials | Each class has no prices. | Each has its own scale. An absent host is in main. If it joins another class, its first pace takes the place of its weight. At first that weight was lost, which a tester found. |
 | leases, pauses | as ever | Excused weight only rises. |
 | pools | The pool is 0, so no peak of pace builds up. | The first paid epoch sets it. |
 | idle slots, the peak of weight | as ever, from an empty table | Neither changes, as the table does not. |

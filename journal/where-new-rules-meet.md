@@ -40,6 +40,11 @@ The verifiers agreed on 42 invented markets that begin in shadow and 25 others o
 | A proof verified with [its key altered](a-proof-in-the-browser.md#altering-every-field-found-a-fault). | altering each field | a change of the format |
 | The pages and the ledger differed on the place of the cutoff `import`, and on which pace ends `awaited_until`. | reading the ledger, once the second verifier was written | The pages follow the ledger, which was simpler. |
 
+Both verifiers followed two rules that were wrong. A model that tested the real programs found them:
+
+- A latecomer that joined any class but main lost its imported weight, and so about one epoch's pay. Its first pace there now stands for that weight.
+- If nobody had a pace in the last epoch of a shadow, the old system's figures were kept unscaled, up to 2^40. They never counted for pay, but they outweighed all others in the guard of `assay params`. Such a weight is now 1, since the first pace replaces it anyway.
+
 ## The odds under a module
 
 The tournament's lottery had played only a built-in puzzle, so nothing compared the ledger with `assay odds` where [votes cover the bonded samples](bonded-by-votes.md). Now it does: `ASSAY_TESTS=full go test ./internal/lab/tournament -v -run PaddedClaims`, with 1,500 claims a row.

@@ -146,6 +146,8 @@ func (s *classSettlement) excuse(p *pb.Payout, a *account) {
 	h := a.holding.Load()
 	p.Excused = stays(p) && protocol.Excused(h.absence, s.epoch.number())
 	switch {
+	case h.absence.GetAwaitedUntil() > 0 && a.classWith(h) != a.class && !s.params().GetTrial():
+		p.ExcusedWeight = p.GetPace() // the list that went live did not say which class it would join
 	case h.absence.GetExcusedWeight() == 0:
 	case a.classWith(h) != a.class: // it is worth nothing in another class
 	case p.GetPace() > 0 && (s.unscaled || h.absence.GetUnscaled()):

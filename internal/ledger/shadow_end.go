@@ -63,7 +63,7 @@ func (l *Ledger) importWeight(next *pb.Account, old uint64, scale showing) {
 	if old == 0 || next.GetNonce() > 0 || l.bannedNext(l.bank.of(next.GetKey())) || !l.hasWeightsNext(next.GetClass()) {
 		return
 	}
-	worth := old
+	worth := uint64(1) // with no scale, it only marks the place that its first pace takes
 	if scale.pace > 0 {
 		worth = max(protocol.MulDiv(old, scale.pace, scale.weight), 1)
 	}

@@ -191,6 +191,23 @@ func TestAbsentWeightSilencesNoSlotAndIsPaidInFullWhenItComes(t *testing.T) {
 	equal(t, "awaited after it has come", n.AccountOf(late.Public()).GetAbsence().GetAwaitedUntil(), 0)
 }
 
+func TestALatecomerIsPaidInFullInAnyClassButATrial(t *testing.T) {
+	n := inShadow(t, 1)
+	late, trying := n.Hosts[4], n.Hosts[5]
+	accept(t, n.SetClass("gpu", nil, nil))
+	accept(t, n.SetClass("new", nil, func(p *pb.Params) { p.Trial = true }))
+	goLive(t, n, importOf(n.Hosts))
+	workAndVote(t, n, n.Hosts[:4])
+	late.Class, trying.Class = "gpu", "new"
+	for range 3 {
+		e := workAndVote(t, n, n.Hosts)
+		if pay := late.In(e).GetPayout(); pay.GetEarned() == 0 || pay.GetReward() < pay.GetEarned()*99/100 {
+			t.Fatalf("in epoch %d it is paid %d of %d", e.Number(), pay.GetReward(), pay.GetEarned())
+		}
+		equal(t, "the weight that a trial's pace leaves", protocol.KeptWeight(n.AccountOf(trying.Public())), 0)
+	}
+}
+
 func TestGoingLiveMeetsOwnersBansAndAnEpochWithNoWork(t *testing.T) {
 	n := inShadow(t, 2)
 	owner, machine, banned, absent := n.NewMarkedOwner("acme", 0), n.Hosts[0], n.Hosts[1], n.Hosts[5]
@@ -202,6 +219,7 @@ func TestGoingLiveMeetsOwnersBansAndAnEpochWithNoWork(t *testing.T) {
 		equal(t, "the weight of an owner or a banned host", protocol.KeptWeight(n.AccountOf(key)), 0)
 	}
 	equal(t, "a banned host's funds", n.AccountOf(banned.Public()).GetBalance(), loaded)
+	equal(t, "a weight that nothing could scale", n.AccountOf(absent.Public()).GetAbsence().GetExcusedWeight(), 1)
 	pay := absent.In(workAndVote(t, n, []*ledgertest.Host{machine, absent})).GetPayout()
 	equal(t, "the first reward of a weight that nothing could scale", pay.GetReward(), pay.GetEarned())
 	equal(t, "what the machine keeps", protocol.Total(n.AccountOf(machine.Public())), loaded)

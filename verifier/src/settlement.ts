@@ -121,7 +121,8 @@ function pay(books: Books, party: Party, table: Weighed): void {
   const { account, payout, params, stays } = party;
   settleStake(books, party);
   payout.excused = stays && isAbsent(account, books.epoch);
-  const { excusedWeight, unscaled } = absenceOf(account);
+  const { excusedWeight, unscaled, awaitedUntil } = absenceOf(account);
+  if (party.class !== account.class && awaitedUntil > 0n && !params.trial) payout.excusedWeight = payout.pace;
   if (party.class === account.class && excusedWeight > 0n)
     payout.excusedWeight = (unscaled && payout.pace) || table.converted(excusedWeight);
   const worth = params.trial ? () => 0n : worthUnder(params, table.summary.peakPace);

@@ -64,7 +64,7 @@ export function goLive(books: Books, payoutOf: (account: pb.Account) => pb.Payou
     for (const { row, account, pace } of listed) {
       if (params) fund(books, params, account, row.balance);
       if (row.weight === 0n || account.nonce > 0n || isBanned(books, account) || params?.trial) continue;
-      const worth = least(greatest(paces > 0n ? (row.weight * paces) / weights : row.weight, 1n), MAX_SCORE);
+      const worth = least(greatest(paces > 0n ? (row.weight * paces) / weights : 1n, 1n), MAX_SCORE);
       const { excusedWeight, unscaled } = absenceOf(account);
       changeAbsence(account, {
         excusedWeight: greatest(excusedWeight, worth - account.weight),

@@ -30,6 +30,9 @@ function activates(rules: number): (item: Item) => boolean {
   };
 }
 
+/** The awaited accounts of the export that is being read. */
+let awaited: pb.Account[] = [];
+
 /** What no field shows by being set. */
 const SITUATIONS: Record<string, (item: Item) => unknown> = {
   "a claim passed by its class": (i) => i.case === "fact" && i.value.class && i.value.outcome === pb.Outcome.PASSED,
@@ -56,6 +59,11 @@ const SITUATIONS: Record<string, (item: Item) => unknown> = {
   "an offence in shadow": (i) => i.case === "host" && i.value.claim?.bond === 0n && i.value.payout?.offence,
   "an awaited host that is paid": (i) =>
     i.case === "after" && i.value.shadow && i.value.accounts.some((a) => a.absence?.excusedWeight && a.earnings),
+  "an awaited host in another class": (i) => {
+    if (i.case === "before") awaited = i.value.accounts.filter((a) => a.absence?.awaitedUntil);
+    const was = i.case === "host" && i.value.payout?.excusedWeight && awaited.find((a) => same(a.key, i.value.key));
+    return was && was.class !== i.value.class;
+  },
   "rules 6 activated": activates(6),
   "rules 7 activated": activates(7),
 };

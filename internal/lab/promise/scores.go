@@ -71,6 +71,9 @@ func checkExcusedWeights(r *run, rec *record, result *Result) {
 		if weight, listed := imported[key]; listed {
 			most = weight
 		}
+		if a := r.accountBefore(rec.Number, key); a.GetAbsence().GetAwaitedUntil() > 0 && a.GetClass() != rec.class {
+			most = h.GetPayout().GetPace()
+		}
 		// It all lapses once a host is no longer known, which a pace rules out.
 		if is != most && (is != 0 || was.GetPace() > 0) {
 			result.broken(rec.Number, "%s has an excused weight of %d, and is due %d", r.label(h.GetKey()), is, most)

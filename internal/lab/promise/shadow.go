@@ -2,6 +2,7 @@ package promise
 
 import (
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -48,6 +49,20 @@ func (r *run) importedWeights(rec *record) map[string]uint64 {
 		}
 	}
 	return weights
+}
+
+// accountBefore returns a key's account as an epoch began, if that is known and the network was founded in shadow.
+func (r *run) accountBefore(epoch uint64, key string) *pb.Account {
+	log := r.records[epoch-1].log
+	if log == nil || log.Before.GetShadow() == nil {
+		return nil
+	}
+	accounts := log.Before.GetAccounts()
+	at, found := slices.BinarySearchFunc(accounts, key, func(a *pb.Account, key string) int { return strings.Compare(string(a.GetKey()), key) })
+	if !found {
+		return nil
+	}
+	return accounts[at]
 }
 
 // shadowEndsOnce checks that a shadow has no money, that it ends just when one list is whole, and what that does to weights.
