@@ -50,7 +50,7 @@ func Verify(network *pb.Network, p *pb.Proof) (Head, error) {
 			return Head{}, err
 		}
 	}
-	if len(p.GetInclusions()) == 0 && (p.GetStatement() != nil || len(SignedWeights(p)) > 0) {
+	if len(p.GetInclusions()) == 0 && p.GetHead() == "" && (p.GetStatement() != nil || len(SignedWeights(p)) > 0) {
 		return Head{}, nil
 	}
 	if n := len(p.GetInclusions()); n == 0 || n > MaxFacts {

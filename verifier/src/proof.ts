@@ -91,6 +91,6 @@ export function checkProof(network: Network, proof: Proof): void {
   if (proof.statement) checkLines(network, proof.statement);
   if (proof.weight) checkWeight(networkId(network), network.groupKey, proof.weight);
   if (proof.weightPages.length > 0) checkPages(networkId(network), network.groupKey, proof.weightPages);
-  if (!(proof.statement || proof.weight || proof.weightPages.length) || proof.inclusions.length > 0)
+  if (!(proof.statement || proof.weight || proof.weightPages.length) || proof.inclusions.length > 0 || proof.head)
     checkFacts(network, proof);
 }

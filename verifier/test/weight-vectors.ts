@@ -191,6 +191,7 @@ export const weightVectors: WeightVectors = {
   proofs: [
     ...Object.entries(VALID).map(([name, weight]) => caseOf(name, true, { weight })),
     ...Object.entries(INVALID).map(([name, weight]) => caseOf(name, false, { weight })),
+    caseOf("a head of facts, and none of those", false, { head: "AAAA", weight: machine }),
     caseOf("version 2", false, { version: 2, weight: machine }),
   ],
   tables: [
