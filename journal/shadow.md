@@ -79,6 +79,7 @@ The cost is that a latecomer has full pay at once, but a newcomer's votes. Givin
 - **That the new order waited for backups.** The test that lists every field of an order found that it did not.
 - **That the review of settings could judge the file as it stood.** It assumes that a short host has settled at a lower score. The switch locks the bond of its whole weight, so a tester's hosts with one bond and a bit passed the guard, and earned nothing for two epochs. The guard now locks that bond too, and counts all the work that funds would cap.
 - **That funds need judging only once.** A higher bond, ordered between the command and its settlement, locked everybody out with no warning. While rows are loaded, a change of settings now needs `--force`.
+- **That absent weight was harmless wherever it did not vote.** A latecomer to another class lost all of it. With no pace to scale by, it stayed a raw figure of up to 2^40, and hid every lockout from the review of settings. It is now 1 until the first pace takes its place, and the review leaves out hosts that have not come.
 
 ## Checks
 

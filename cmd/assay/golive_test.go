@@ -132,6 +132,15 @@ func TestADraftToGoLiveIsNotSentUnderOtherSettings(t *testing.T) {
 	})
 }
 
+func TestAbsentWeightHidesNoLockoutOfThoseWhoAreThere(t *testing.T) {
+	t.Parallel()
+	c := inShadow(t)
+	playWith(c, c.Hosts[0])
+	expectOn(t, c, goLiveCommand(), 0, "", "--hosts", fileHolding(t, "name,weight,balance\nhost-0,1,50000\nhost-1,99,0\n"))
+	playWith(c, c.Hosts[0])
+	expectOn(t, c, paramsCommand(), exitBadInput, "locks out 100.0%", "--bond-fixed", "60000")
+}
+
 func TestRunsAtOnceLoadJustOneOfTheirFiles(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()

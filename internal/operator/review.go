@@ -115,9 +115,12 @@ func (o Operator) refuseHarm(ctx context.Context, order *pb.Order, now *pb.GetSe
 }
 
 // hostsOf returns the accounts with weight in a class. A host that is leased or paused will come back, so its excused weight is put back.
+// That of an imported host which has not come is not, as it could outweigh all that are there.
 func hostsOf(class string, accounts []*pb.Account) []*pb.Account {
 	for _, a := range accounts {
-		a.Weight = protocol.KeptWeight(a)
+		if a.GetAbsence().GetAwaitedUntil() == 0 {
+			a.Weight = protocol.KeptWeight(a)
+		}
 		a.Absence = nil
 	}
 	return slices.DeleteFunc(accounts, func(a *pb.Account) bool { return a.GetClass() != class || a.GetWeight() == 0 })

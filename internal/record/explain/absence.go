@@ -13,6 +13,10 @@ const Shadow = "The network is in shadow: work is checked and weighed, with no f
 // Absence puts an account's lease and pause in a few words, or in none if it has neither.
 func Absence(a *pb.Absence) string {
 	var parts []string
+	excused := a.GetExcusedWeight()
+	if a.GetUnscaled() {
+		parts, excused = []string{"paid in full from its next claim"}, 0
+	}
 	for _, part := range []struct {
 		format string
 		value  uint64
@@ -20,7 +24,7 @@ func Absence(a *pb.Absence) string {
 		{"leased up to epoch %d", a.GetLeasedUntil()},
 		{"paused up to epoch %d", a.GetPausedUntil()},
 		{"its imported weight is kept up to epoch %d", a.GetAwaitedUntil()},
-		{"paid as if it had %d more weight", a.GetExcusedWeight()},
+		{"paid as if it had %d more weight", excused},
 		{"may pause again in epoch %d", a.GetNextPause()},
 	} {
 		if part.value > 0 {
