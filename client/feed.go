@@ -52,24 +52,40 @@ func (c *Client) FeedFromNow(ctx context.Context, last uint64) iter.Seq2[[]proof
 	return func(yield func([]proof.Item, error) bool) {
 		// The stamp is one keeper's word, and this machine's clock may be wrong. Only both together can make the feed start late.
 		ownNow := time.Now().UnixMilli()
-		open, err := c.Books(ctx, 0)
-		for ; Retryable(err); open, err = c.Books(ctx, 0) {
-			sleep(ctx, feedPause)
+		open, err := c.awaitBooks(ctx, 0)
+		now, first := min(open.GetStamp(), ownNow), open.GetEpoch()
+		// Epochs may have settled while no keeper answered.
+		for ; err == nil && first > 1; first-- {
+			var before *pb.Books
+			if before, err = c.awaitBooks(ctx, first-1); before.GetStamp() <= now {
+				break
+			}
 		}
-		if err == nil && last != 0 && last < open.GetEpoch() {
+		if err == nil && last != 0 && last < first {
 			err = pb.Refuse(pb.Reason_REASON_TOO_LATE, "epoch %d is settled; the open epoch is %d", last, open.GetEpoch())
 		}
 		if err != nil {
 			yield(nil, err)
 			return
 		}
-		isPast := func(i proof.Item) bool { return proof.FeedItemStamp(i.FeedItem) < min(open.GetStamp(), ownNow) }
-		for page, err := range c.FeedFrom(ctx, open.GetEpoch(), last) {
+		isPast := func(i proof.Item) bool { return proof.FeedItemStamp(i.FeedItem) < now }
+		for page, err := range c.FeedFrom(ctx, first, last) {
 			page = slices.DeleteFunc(page, isPast)
 			if (len(page) > 0 || err != nil) && !yield(page, err) {
 				return
 			}
 		}
+	}
+}
+
+// awaitBooks is Books, through any outage.
+func (c *Client) awaitBooks(ctx context.Context, epoch uint64) (*pb.Books, error) {
+	for {
+		books, err := c.Books(ctx, epoch)
+		if !Retryable(err) {
+			return books, err
+		}
+		sleep(ctx, feedPause)
 	}
 }
 

@@ -5,12 +5,15 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 func TestFollowStartsAtAnEpochWithNoticesAndLeavesTheOldFeedAsItWas(t *testing.T) {
@@ -91,5 +94,41 @@ func TestAFeedFromNowLeavesOutWhatIsPast(t *testing.T) {
 	})
 	if item := <-first; item.GetNotice().GetLeasedUntil() == 0 || item.GetNotice().GetOrder() == "past" {
 		t.Errorf("the feed starts with %v", item.FeedItem)
+	}
+}
+
+func TestAFeedFromNowHasWhatHappensBeforeItsFirstAnswer(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	asking, reachable := make(chan struct{}), make(chan struct{})
+	noteAsking := sync.OnceFunc(func() { close(asking) })
+	reader := c.Client.Share(client.Options{Patience: time.Minute, Observe: func(client.Attempt) {
+		noteAsking()
+		<-reachable
+	}})
+	first := make(chan string, 1)
+	go func() {
+		for page := range reader.FeedFromNow(t.Context(), 0) {
+			for _, item := range page {
+				if item.GetNotice().GetLeasedUntil() > 0 {
+					first <- item.GetNotice().GetOrder()
+					return
+				}
+			}
+		}
+	}()
+	<-asking
+	c.RunPast(time.Now().UnixMilli())
+	epoch := c.Epoch().GetNumber()
+	expectOn(t, c, leaseCommand(), 0, "", "--id", "meanwhile", "host-1", "--epochs", "5")
+	c.RunTo(epoch+1, pb.Phase_PHASE_WORK)
+	close(reachable)
+	c.Until("the feed has a lease", func() bool {
+		expectOn(t, c, leaseCommand(), 0, "", "--id", rand.Text(), "host-2", "--epochs", "5")
+		return len(first) > 0
+	})
+	if order := <-first; order != "meanwhile" {
+		t.Errorf("the feed's first lease is that of the order %q", order)
 	}
 }
