@@ -44,6 +44,8 @@ We had guessed that keepers should give the trial all their cores. On a bad day 
 
 Validators that finish the trial first gain little here. The rule is for a heavy host that restarts under a cheap module, whose checks would leave the trial no core.
 
+That rule first ignored the deadline. A tester, a model, showed that seven claims which are never opened then made a one-core host wait for its trial and cast no vote, though it had time for all that it owed. Counting only paid checks failed: briefs come before openings, so at first none is known to be paid. A host now waits only while its trial keeps a pace that ends it in half the time left.
+
 ## Other markets
 
 One run each.

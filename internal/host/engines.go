@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"time"
 
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -10,6 +11,9 @@ import (
 	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/vote"
 )
+
+// trialLooks is how often a validator that waits for its trial looks at its pace, at most.
+const trialLooks = 32
 
 const adviceTwoEngines = "The bond is safe, but checks take several times as long. Tell the market's operator."
 
@@ -49,7 +53,8 @@ func (t *term) tryEngine() {
 }
 
 // awaitTrial holds a round's checks back until the trial is over, if they have more samples than that has units left.
-// Either runs in two engines, so the checks then end sooner.
+// Either runs in two engines, so the checks then end sooner. But many duties may never be owed, so it waits
+// only while the trial's pace would end it in half the time left. The other half then holds more checks than the whole would have.
 func (r *round) awaitTrial(duties []duty) {
 	window, samples := vote.Window, 0
 	if r.number == protocol.SecondRound {
@@ -58,8 +63,22 @@ func (r *round) awaitTrial(duties []duty) {
 	for _, d := range duties {
 		samples += min(len(d)*window, puzzle.Samples)
 	}
-	if left := trust.Left(r.puzzle); left > 0 && samples > left {
-		awaitEvent(r.ctx, r.engineTried)
+	began, leftAtFirst, half := time.Now(), trust.Left(r.puzzle), r.timeLeft()/2
+	if samples <= leftAtFirst {
+		return
+	}
+	for left := leftAtFirst; left > 0; left = trust.Left(r.puzzle) {
+		passed := time.Duration(leftAtFirst - left)
+		if time.Since(began) >= half/time.Duration(leftAtFirst)*passed+half/trialLooks {
+			return
+		}
+		select {
+		case <-time.After(half / trialLooks):
+		case <-r.engineTried:
+			return
+		case <-r.ctx.Done():
+			return
+		}
 	}
 }
 

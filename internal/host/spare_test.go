@@ -72,3 +72,30 @@ func TestAValidatorWithMoreSamplesThanItsTrialHasUnitsFinishesThatFirst(t *testi
 		}
 	})
 }
+
+func TestClaimsThatAreNeverOpenedMakeNoValidatorWaitForItsTrial(t *testing.T) {
+	testmode.Full(t)
+	synctest.Test(t, func(t *testing.T) {
+		const absent = 12
+		weights := append([]uint64{1000 * testScore, testScore}, equalWeights(absent)...)
+		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: weights, Module: wasmtest.Mix()}))
+		// The trial takes two windows, and the samples of a claim a quarter of one.
+		engineTime := millis(ledgertest.Params().GetValidationMs()) / trust.TrialUnits
+		spend := func(ctx context.Context, _ bool) error { return sleep(ctx, engineTime) }
+		pool := NewPool(1)
+		pool.Modules = &load.Cache{Adapt: func(m *wasm.Module) *wasm.Module { return m.Slowed(1, spend) }}
+		r.start(1, honest)
+		r.until(working)
+		r.write(func() {
+			for _, gone := range r.net.Hosts[2:] {
+				gone.Claim(testScore, testScore)
+			}
+		})
+		r.until(sealed)
+		h := r.start(0, honest, func(c *Config) { c.Pool = pool })
+		p := r.net.Hosts[0].In(r.settle()).GetPayout()
+		if p.GetSlotsDone() == 0 || p.GetSlotsDone() != p.GetSlotsOwed() {
+			t.Errorf("it computed %d samples, and has {%v}", h.counters.Samples.Load(), p)
+		}
+	})
+}
