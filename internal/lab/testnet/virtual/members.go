@@ -230,7 +230,7 @@ func (w *world) startSwarm(index int) error {
 		config := swarm.Config{
 			Scenario: w.Scenario, Network: w.Network, Process: index, History: w.Folder.History(), Dial: w.dialer(p, links), Ready: p.sayReady, Log: log,
 		}
-		if w.Scenario.UnitTime > 0 {
+		if w.Scenario.UnitTime > 0 && w.Scenario.SteadyWork {
 			config.Machine = w.machineOf
 		}
 		return swarm.Run(p.life, config)
