@@ -30,6 +30,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [A crowd at the servers](a-crowd-at-the-servers.md) | One loop pushes bulletins, notes get no answer, idle relays probe seldom, and what 24,000 hosts then cost. |
 | [Two keepers pack an epoch](packed-once.md) | The others copy the files if both name the same bytes. |
 | [The operator states each server's site](stated-sites.md) | Sites travel with the list of relays, under a second signature. |
+| [Checkers](checkers.md) | Stateless machines run a keeper's samples: who lists them, what is done about a slow or wrong one, and what eight gain. |
 | [Votes cover the bonded samples](bonded-by-votes.md) | Keepers run two unbonded samples, and a few secret ones in two engines. First wrong votes are forgiven. |
 | [Second committees are called at once](calls-at-once.md) | Claims whose votes have stopped are gathered into few calls. |
 | [Certified rosters](certified-rosters.md) | Clients follow only a roster that the group key shows to be in force. |

@@ -105,7 +105,7 @@ An invalid vote sends nothing back to the keepers that silence would not. Fakes 
 
 ## Room for checkers
 
-The planner runs every sample through one interface of three methods, `checker` in `internal/keeper/checks/class.go`.
+The planner runs every sample through one interface of three methods, `checker` in `internal/keeper/checks/class.go`. [Checkers](checkers.md) later took another seam.
 
 ## Tests that changed
 

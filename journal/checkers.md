@@ -1,136 +1,62 @@
-# Checking the promises from the outside
+# Checkers
 
-> **Later:** There is now a tenth promise, with [its own checker and planted bugs](checking-bonds.md), and ballots have [one hash](signatures.md#the-briefs) in place of check values.
-
-> **Later:** Rules 3 added [checks of tags, cover and secrecy](checking-rules-3.md), and one pass over the claims.
+**Decision.** A keeper spreads its samples over stateless machines that dial its peer port. Each is one more crew of the planner, and gets a job only for one that it has answered. Idle cores repeat what a checker holds for long. The keeper's own cores confirm any sample that a ruling would name. No rule or odds change.
 
 ## The problem
 
-A keeper's own logs and counts cannot show that it kept a promise: the bug that loses a vote also
-forgets that it had one. So a run is judged only by what clients sent and got. That record must
-survive the same faults as the system, must not slow the run that it times, and must not pass a
-run merely because it saw nothing.
+With half the weight silent, all votes may be the attacker's, so P8 needs 109 trusted samples a claim. Keepers run 117. At 100 ms a unit, five keepers of 8 cores finish about 1,800 claims in ten minutes. [No rule can lift that](bonded-by-votes.md), so it takes more trusted cores.
 
-All figures here are from one 32-core machine that was shared with other work (load average 60 to
-130). CPU times and counts are usable. Latencies are not, and are left out.
+## The choices
 
-## What each checker asks
-
-The checkers (`internal/lab/promise`) import nothing from the ledger. They share the hashes in
-`protocol` and the draw in `committee` with the product, so they cannot see a bug in those two.
-The test vectors and the draw's naive twin cover that.
-
-| | evidence |
-| --- | --- |
-| P1 | The seal is rebuilt from the final table and claim list. Every seal and seat that anyone was shown, every committee served, and every duty that a host voted on is compared with the checker's own draw. |
-| P2 | From both ends. No receipt counts a late, repeated, forged or outside vote. Every vote on the record was sent by the slot's holder, and not turned down. |
-| P3 | Each fact's tally lies between the receipts stamped before it and those stamped up to it, and its outcome has the slots or the ruling that it needs. |
-| P4 | Each verdict and resolution is a write-once register, checked with Porcupine. Whatever anyone saw is on the final record. |
-| P5 | Every acknowledged vote, claim and opening is on the final record. |
-| P6 | The seed is the keepers' signature over the final snapshot. No other committee was served, and none while the record still said "not sealed". |
-| P7 | Every keeper that is up reads back the same epoch, the stream has no gap, and receipts give each log index one stamp. |
-| P8 | Outcomes against the work that each host really did. |
-| P9 | Every claim is closed by the settlement, and epochs do not overlap. |
-
-No checker compares times from two processes. Order in real time is used within one observer
-only, and everything else goes by record stamps and log indexes. That is why files from separate
-machines merge by being copied into one folder. The one figure that mixes clocks is seal-to-final
-time, so the report gives the observer's offset from record time beside it (-0.9 ms on one machine).
-
-## Writing the history: with or without a buffer
-
-| | time for one ballot of 32 votes (3 runs) | after SIGKILL |
+| question | choice | what lost |
 | --- | --- | --- |
-| one `write` for each event (kept) | 4.3 to 4.6 µs | loses at most a torn frame |
-| 64 KiB buffer (`experiments/history/buffered.patch`) | 1.8 to 2.0 µs | loses the buffer |
+| Who lists a checker? | Whoever holds the keeper's key folder, by a file in it. That is just the trust that a checker has. It needs no quorum, and outlasts a wiped disk. | The operator, as for relays. A stolen operator's key could then give all keepers one checker and rule as it liked, with nothing on the record. It also needs a replicated list, to remove one. |
+| How is it known? | By an Ed25519 key in TLS, on the peer port. The listing is a hash of the keeper's key and the checker's, so a copy admits nobody elsewhere. | A certificate of the authority: Assay's programs [trust none](certificate-authority.md). The API port: its shares of the cores would slow a checker as they do a stranger. |
+| A key for each machine? | Any number may share one, so machines come and go with no command. | |
+| Where is the seam? | A checker is a `Crew`, so classes share each machine as they share the keeper. | One pool behind the `checker` interface, as first planned. The planner would not know which workers are frozen, and classes' shares and memory would need a second scheduler. |
+| What of a slow one? | A worker with nothing else to do repeats the oldest job that has been out three times as long as jobs take. The first result counts. | A timeout that takes the job away: too short, and no slow machine ever counts. Repeats before new work: a machine a third as fast would add nothing. Repeats at once: a calm day would run each job on every machine. |
+| When is its place free? | When it answers, even if only to say that the job is cancelled. | When the repeat ends: a frozen checker would take job after job. |
+| Is it believed? | If it finds a sample right. A wrong one runs again on the keeper, in one engine. | In all things, as the study had it. That is no worse than a faulty keeper, but many machines make it likely that *two* keepers have a broken one, and two wrong words burn an honest bond. In two engines: each fake would cost the keeper nine units. |
+| What if it has no result? | The keeper runs those samples, while the checker's place stays taken. | To believe it: two such words give a claim up. To free its place: a machine that fails at once would draw all jobs. |
+| How large is a job? | Up to 100 ms while there is work for all, and two for each core. | The keeper's own 4 ms, which a round trip between sites would swamp. |
 
-Method: `go test ./internal/lab/history -bench Ballot`.
+The one fixed time is the 10 s of silence that ends a link. No job waits for it.
 
-The buffer is 2.4 times cheaper, but the saving is nothing beside the request. `flood.toml` wrote
-335,000 events. At 2.3 µs a write that is under 1 of its hosts' 95 core-seconds. And with a buffer,
-P2 could not say "this vote was never sent" of any host that was killed, which is the case that
-matters. So a ballot is written before it leaves. The file is not synced: after a power cut on a
-*client's* machine, P2 reports the votes whose sending was lost.
+"One machine, one keeper" cannot be enforced: two processes with two keys look like two machines. A lock on the machine would stop no container, and would stop every test on one machine. So a key fits one keeper, the unit is no template, and `assay status` compares hashes of the checkers' boot IDs.
 
-The history of `flood.toml` (114,000 identities, 1.6 million votes) is 29 MB. Signatures and check
-values are left out, since the client has verified the receipt, and identical read-backs are stored
-once. `assay check` on it takes 1.0 s, 3.7 core-seconds and 364 MB.
-A made-up history of 100,000 hosts and 12.8 million votes (`historytest` with its count raised) is
-116 MB, and takes 11 s on 4 cores, 33 core-seconds and 2.0 GB.
+Engines' bugs had to cross the link too. Each keeper [raises its secret samples](bonded-by-votes.md#a-bug-that-all-engines-share) once an engine is outvoted, and a stateless machine would forget that. So both ends tell each other the units that were missed, the keeper stores them, and every machine tries them.
 
-## Fakes: whole hosts or a crowd
+## What they gain
 
-The first idea was to run each fake on the real host code, with made-up work. It measures the load
-generator. A crowd shares one watch and one made-up tree, which the protocol allows because a root
-does not name its host. Each fake still has its own key, signatures, samples and proof.
+`bench/bad-day/checkers.py --hosts 1000 --window 12 --checkers N` on 32 cores of an AMD EPYC, three runs of each in turns. Three keepers have one core each, and so has each checker. Rates are samples a second, of all three keepers together.
 
-| 10,000 funded fakes in 4 processes (3 runs) | hosts' CPU | largest process | keepers' CPU |
-| --- | --- | --- | --- |
-| a crowd (kept) | 7.2 to 7.4 s | 64 to 75 MB | 26 to 27 s |
-| whole hosts (`experiments/history/fakes-as-hosts.patch`) | 33 to 35 s | 614 to 631 MB | 49 to 50 s |
+| checkers of each | by checkers | roofline | share of it | on the record | p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 833, 1,162, 1,176 | 921, 1,340, 1,400 | 90, 87, 84% | 1,299, 1,987, 2,075 | 91.1, 62.3, 60.7 |
+| 8 | 10,907, 10,358, 11,355 | 11,268, 10,862, 14,743 | 97, 95, 77% | 12,139, 11,187, 12,221 | 11.2, 12.6, 11.4 |
+| 8, half frozen at the peak | 7,258 | | | 8,378 | 15.3 |
+| 8, half killed at the peak | 8,211 | | | 9,360 | 14.3 |
+| 1 with 8 cores | 8,786 | 10,825 | 81% | 9,662 | 13.6 |
 
-Method: `assay run experiments/history/fakes.toml`, the two builds side by side.
+Every run accepted all claims, and broke no promise. The roofline is what the same number of cores do with no network, measured on spare cores in the same seconds. The last three rows are single runs.
 
-We had expected keepers not to notice. They do: whole hosts nearly double their CPU, most likely
-because each holds its own long poll. So a flood in our scenarios is the cheapest one for the
-attacker, and not the dearest one for keepers. Fakes use connections apart from the honest hosts in
-their process, as an attacker's would be.
+By the medians **eight checkers finish 9.4 times as much as one.** All beyond 8 is the machine's noise: against the roofline it is 8.7 by the medians, and 6.8 from the worst run of eight to the best of one. The record gets 6.1 times as much, since the keeper's own core works in both. "By checkers" counts a repeat that finished beside its first try.
 
-## Planted bugs
+Checkers were busy all of the time. What they lack of the roofline is their secret samples, the link, and noise, which were not told apart. With eight, a keeper's one core still spent three quarters of its time on samples of its own, so by arithmetic it could feed about 30 at 1 ms a unit.
 
-Unit tests doctor a sound history in one place, and require the right checker to say the right
-thing. They also require that lawful oddities pass: a lost receipt, a retry, a displaced claim, a
-slow read that finds nothing.
+**The first measurement gave 5.9 times.** It had 2,000 hosts, and left the other cores idle: 1,955, 1,444 and 1,481 against 11,326, 8,107 and 8,753. Checkers were fully busy there too, but a bare unit took 1.4 to 2.0 ms while 6 of the virtual cores worked, and 3.0 to 3.7 ms while 27 did. Separate machines do not slow each other, so the script now keeps the same cores busy in every run. Checkers on separate machines were not measured here.
 
-Doctored histories show only that a checker can read the evidence, not that a run produces it. So
-`go test -tags external ./internal/lab/testnet/planted` patches the real source with
-`go build -overlay` and plays 80 hosts on 3 keepers. Later: it finds each place [by a comment](planting-bugs.md).
+In virtual time each checker adds its whole core, to within 5% (`TestEachCheckerAddsItsWholeCore`). With units of 20 ms and real programs, 60 claims were final after 8.5 s with no checker, 2.9 s with two of 8 cores for each keeper, and 2.0 to 2.2 s with four, of which half died or froze.
 
-| bug | what exposes it | caught by |
-| --- | --- | --- |
-| One keeper serves other committees | readers | P1 |
-| A late vote counts | rogues, and a claim that keeps the epoch open | P2 |
-| A second vote counts | rogues | P2, P3, P5 |
-| An outsider's vote counts | rogues | P2 |
-| Signatures are not checked | rogues | P2 |
-| 85 slots pass a claim | votes that come one by one | P3 |
-| "No verdict" without a quorum read | a follower is cut off | P4 |
-| A ballot is acknowledged before it is committed | a keeper is cut off, then killed | P5, P3 |
-| A ballot is acknowledged before fsync | a power cut on all keepers | P5, P3, P4, P7 |
-| A committee is served before the seal | readers | P6 |
-| Keepers stamp openings by their own clocks | read-back | P7 |
-| Keepers have no veto | 90% of the weight votes valid unchecked | P8 |
-| An epoch settles with a claim open | a fake that vanishes | P9 |
+## The old known issue
 
-The same faults and attacks without the bugs give no violation. The set was run twice, and caught all
-13 bugs both times.
+`TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores` wanted 300,000 claims in time on 35 cores, which cannot do the samples. `TestWithHalfSilentKeepersAskForTheCoresWithWhichTheyAreInTime` replaces it. It still finds them 231 s late. It also requires that keepers then ask for more cores, and are in time with those, up to a million claims.
 
-Three things had to be arranged for a bug to show at all:
+The case `k20_half_silent_makes_the_next_epoch_late` **still fails as it stands,** by 22 s: its three keepers share one core with twelve busy loops. With two more lines, which give each keeper a checker on the other cores, it settled 1.0 and 0.9 s before the end of its period.
 
-- **A rogue holds back one vote in each epoch.** A late or forged copy of a vote already cast is
-  turned down as a duplicate, so it would pass whether or not keepers check time and signature.
-- **SIGKILL keeps the page cache**, so it cannot expose a missing fsync. That run also patches the
-  log to drop, at each start, what was not synced. The control run has this patch too.
-- **A late vote tests little once the epoch has settled.** With every claim closed, the epoch settles
-  at the deadline, and the ballot is refused for its epoch before its time is looked at. This is so
-  in `faults.toml`, where no vote got the fate "late". A vanishing fake keeps the epoch open.
+## What stays
 
-## Too little observed
-
-A checker with no evidence reports a violation that begins "too little was observed", and the
-summary says NOT SHOWN rather than BROKEN. The cases are: an epoch not read back from a majority, a
-stream that stops short, a host with no history, votes on the record and no receipts, and readers
-that never got a verdict, a committee, or a refusal ahead of a seal.
-
-The first version asked for too much. It failed a scenario in which every host is offline, for
-having no claims. And where all verdicts come with the settlement, as at 100% silence, the observer
-could finish before a reader had seen one. Now P8 asks whether any host was meant to claim, and each
-read-back ends with a read of the newest verdict.
-
-## What a history cannot show
-
-- P5 is seen only through loss. A keeper that skips fsync passes every run without a power cut.
-- P7's "without a majority" is not seen, only that nothing diverged.
-- Readers sample. A stale answer that lasts a few milliseconds can be missed. A third of the reads go
-  to the claim in the newest fact, to make that less likely.
-- Rewards and balances are not recomputed here. `assay audit` does that.
+- Each fake costs a keeper's own cores one unit, however many checkers it has.
+- A checker that passes everything is not found out. It is its keeper's fault, and the odds with a lying keeper apply.
+- A checker's trial is not stored, so one that restarts is slow until it has passed another.
+- The cores that a keeper asks for follow its last epoch. After a restart it asks for none until it has run samples.

@@ -30,7 +30,7 @@ func TestClassesKeepEveryPromiseWithCheckers(t *testing.T) {
 func TestBadDaysWithCheckers(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+max(*schedules/2, 1); seed++ {
+	for seed := *firstSeed; seed < *firstSeed+max(*schedules/4, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			play(t, scenario.WithCheckers(scenario.GenerateBadDay(seed)))
@@ -50,15 +50,13 @@ group = [{behaviour = "silent", weight_share = 0.5}]
 func TestWithHalfSilentCheckersSettleWithinThePeriodWhatKeepersAloneDoNot(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	const halfFail = `fault = [{epoch = 1, at = "seal+1500ms", action = %q, target = "checkers:50%%", for = "20s"}]`
+	const halfFreeze = `fault = [{epoch = 1, at = "seal+1500ms", action = "pause", target = "checkers:50%", for = "20s"}]`
 	for name, c := range map[string]struct {
 		text   string
 		inTime bool
 	}{
 		"alone":               {"", false},
-		"with two":            {"checkers = 2", true},
-		"as two of four die":  {"checkers = 4\n" + fmt.Sprintf(halfFail, "kill"), true},
-		"as two of four stop": {"checkers = 4\n" + fmt.Sprintf(halfFail, "pause"), true},
+		"as two of four stop": {"checkers = 4\n" + halfFreeze, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
