@@ -80,7 +80,7 @@ func hostCommand() *cobra.Command {
 		return f.run(cmd.Context(), *metrics, log)
 	}
 	cmd.AddCommand(hostInitCommand(f), hostTestCommand(f), hostPauseCommand(f), hostLeaveCommand(f), hostJoinCommand(f), hostConsentCommand(f))
-	cmd.AddCommand(hostAddressCommand(f), hostWithdrawCommand(f), hostCloseCommand(f))
+	cmd.AddCommand(hostAddressCommand(f), hostWithdrawCommand(f), hostCloseCommand(f), hostStatusCommand(f))
 	return cmd
 }
 

@@ -90,21 +90,15 @@ func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ 
 		if err != nil {
 			return nil, err
 		}
-		p, epoch := host.GetPayout(), protocol.InClass(epoch, host.GetClass())
-		full := p.GetEarned()
-		// Weights that stand may be in another puzzle's units.
-		if epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
-			full = max(full, rateOf(epoch).Earned(protocol.PaidWeight(p)))
-		}
-		cause := causeOfLoss(host)
-		if cause == "" || epoch.GetParams().GetTrial() || full <= p.GetReward() {
+		cause, lost := shortfall(epoch, host)
+		if lost == 0 {
 			continue
 		}
 		if byCause[cause] == nil {
 			byCause[cause] = &loss{cause: cause}
 			all = append(all, byCause[cause])
 		}
-		l, lost := byCause[cause], full-p.GetReward()
+		l := byCause[cause]
 		l.hosts, l.sum = l.hosts+1, l.sum+lost
 		if lost > l.worst {
 			l.worst, l.worstHost = lost, who(host.GetName(), host.GetKey())
@@ -124,29 +118,58 @@ func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ 
 	return t, nil
 }
 
+// shortfall returns by how much a settled epoch paid a host less than in full, and why.
+func shortfall(epoch *pb.Epoch, host *pb.HostRecord) (cause string, lost uint64) {
+	p, epoch := host.GetPayout(), protocol.InClass(epoch, host.GetClass())
+	full := p.GetEarned()
+	// Weights that stand may be in another puzzle's units.
+	if epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
+		full = max(full, rateOf(epoch).Earned(protocol.PaidWeight(p)))
+	}
+	cause = causeOfLoss(host)
+	if cause == "" || epoch.GetParams().GetTrial() || full <= p.GetReward() {
+		return "", 0
+	}
+	return cause, full - p.GetReward()
+}
+
+// Why a host was paid less than in full. Each goes on a sentence that begins with the host.
+const (
+	causeOffence     = "committed an offence"
+	causeBan         = "made no claim before or under a ban"
+	causeExcused     = "made no claim under a lease or a pause"
+	causeNoClaim     = "had no claim in the snapshot"
+	causeUnopened    = "left a claim unopened"
+	causeUnchecked   = "had a claim that could not be checked"
+	causeVotes       = "left votes undone"
+	causeLowScore    = "claimed less than usual"
+	causeLightWeight = "had less weight than pace, as after joining or an absence"
+	causeOther       = "got less for another cause"
+)
+
 // causeOfLoss says why a host may have been paid less than in full. It is empty only for one that chose to leave.
 func causeOfLoss(host *pb.HostRecord) string {
 	switch c, p := host.GetClaim(), host.GetPayout(); {
 	case p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:
-		return "committed an offence"
+		return causeOffence
 	case c == nil && p.GetLeft():
 		return ""
 	case c == nil && p.GetBanned():
-		return "made no claim before or under a ban"
+		return causeBan
 	case c == nil && p.GetExcused():
-		return "made no claim under a lease or a pause"
+		return causeExcused
 	case c == nil:
-		return "had no claim in the snapshot"
+		return causeNoClaim
 	case c.GetOpenedAt() == 0:
-		return "left a claim unopened"
+		return causeUnopened
 	case p.GetEarned() == 0:
-		return "had a claim that could not be checked"
+		return causeUnchecked
 	case p.GetSlotsDone() < p.GetSlotsOwed():
-		return "left votes undone"
+		return causeVotes
 	case p.GetPace() < protocol.PaidWeight(p):
-		return "claimed less than usual"
+		return causeLowScore
 	case protocol.PaidWeight(p) < p.GetPace():
-		return "had less weight than pace, as after joining or an absence"
+		return causeLightWeight
 	}
-	return "got less for another cause"
+	return causeOther
 }
