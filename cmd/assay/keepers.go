@@ -19,6 +19,7 @@ type keepersFlags struct {
 	*operating
 	genesis string
 	wait    time.Duration
+	force   bool
 }
 
 func init() { root.AddCommand(keepersCommand()) }
@@ -43,6 +44,7 @@ from this command. So the command returns once the change is ordered, unless you
 	sub := func(use, short string, arguments int, act func(*cobra.Command, operator.Operator, []string) error) {
 		change := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(arguments), RunE: f.runAsOperator(act)}
 		change.Flags().DurationVar(&f.wait, "wait", 0, "wait up to this `long` for the change to be complete, and exit with 3 if it is not")
+		change.Flags().BoolVar(&f.force, "force", false, "go from six keepers to an odd number, among which one that lies can fork the record")
 		cmd.AddCommand(change)
 	}
 	sub("add INVITATION", "Add a keeper, or give a present one its files again", 1, func(cmd *cobra.Command, o operator.Operator, args []string) error {
@@ -85,6 +87,7 @@ func (f *keepersFlags) change(cmd *cobra.Command, o operator.Operator, leave, jo
 		return err
 	}
 	change.Publish = func(roster *pb.Roster) error { return f.network.update(o.Client.Network(), roster) }
+	o.Cautious = !f.force
 	roster, joined, err := o.ChangeKeepers(cmd.Context(), change)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -122,4 +123,37 @@ func TestAddingASixthKeeperIsCompleteOnceFiveHaveFollowed(t *testing.T) {
 	c.Start(5)
 	expectOn(t, c, keepersCommand(), 0, "The change is complete.\nOf 6 keepers, 2 may be down.", append(add, "2m")...)
 	expectOn(t, c, statusCommand(), 0, "One that lies cannot fork the record.")
+}
+
+func TestSixKeepersBecomeAnOddNumberOnlyByForce(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 6})
+	invitation, isSetUp := c.Invite(7)
+	expectOn(t, c, keepersCommand(), exitBadInput, "among 5 keepers one that lies can fork", "remove", "6")
+	expectOn(t, c, keepersCommand(), exitBadInput, "among 7 keepers one that lies can fork", "add", invitation.String())
+	expectOn(t, c, keepersCommand(), 0, "to be [1 2 3 4 5 7]", "replace", "6", invitation.String())
+	isSetUp()
+	expectOn(t, c, keepersCommand(), 0, "to be [1 2 3 4 5 6]", "remove", "7")
+	expectOn(t, c, keepersCommand(), 0, "to be [1 2 3 4 5]", "remove", "6", "--force")
+}
+
+// Version 6's manual has no --wait, --force or sites, and starts a newcomer only after the command that adds it.
+func TestFiveKeepersPassThroughSixUntilTheyStateSites(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 5})
+	add := func(id uint64) {
+		invitation, isSetUp := c.Invite(id)
+		expectOn(t, c, keepersCommand(), 0, fmt.Sprint("Start keeper ", id), "add", invitation.String())
+		isSetUp()
+		c.Start(id)
+		expectOn(t, c, statusCommand(), 0, "Of 6 keepers", "--wait", "2m")
+	}
+	add(6)
+	expectOn(t, c, keepersCommand(), 0, "One that lies can fork the record.", "remove", "1")
+	expectOn(t, c, statusCommand(), 0, "Of 5 keepers", "--wait", "2m")
+	add(8)
+	expectOn(t, c, sitesCommand(), 0, "", "set", "north", "--keepers", "2,3")
+	expectOn(t, c, keepersCommand(), exitBadInput, "--force", "remove", "2")
 }

@@ -118,6 +118,21 @@ func (b Bearing) advice() (steps []string) {
 	return steps
 }
 
+// refuseOddRoster keeps a Cautious operator from giving up the protection against a liar. A network that was founded
+// with an odd number and states no sites is let through: programs for version 6 pass through six when they add and then remove.
+func (o Operator) refuseOddRoster(ctx context.Context, genesis *pb.Checkpoint, from, to []*pb.Keeper) error {
+	isAdvised := func(keepers []*pb.Keeper) bool { return len(keepers) >= advisedKeepers && len(keepers)%2 == 0 }
+	if !o.Cautious || !isAdvised(from) || len(to)%2 == 0 {
+		return nil
+	}
+	o.knownRelays(ctx) // the sites come with them
+	if !isAdvised(genesis.GetRoster().GetKeepers()) && o.Client.Relays().GetSites() == nil {
+		return nil
+	}
+	return fmt.Errorf("among %d keepers one that lies can fork the record, which among the present %d it cannot; "+
+		"`assay keepers replace` changes a keeper in one step; %w", len(to), len(from), ErrNeedsForce)
+}
+
 // followersNeeded is how many of a new roster must have committed the change before the old one can no longer go another way.
 // An even roster needs one more than a majority, since the one before it may have been odd, and a liar can close that twice.
 func followersNeeded(keepers int) int {

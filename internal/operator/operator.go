@@ -23,7 +23,7 @@ type Operator struct {
 	// Offline is the key that signs if Signer has none. Courier takes drafts to it.
 	Offline signing.Key
 	Courier signing.Courier
-	// Cautious makes Transfer, Activate, RetireClass, ForgetBackup and SendSigned refuse likely slips, with ErrNeedsForce.
+	// Cautious makes Transfer, Activate, RetireClass, ForgetBackup, ChangeKeepers and SendSigned refuse likely slips, with ErrNeedsForce.
 	Cautious bool
 	// Paying marks debits as payouts, which are meant to take earnings.
 	Paying bool

@@ -50,6 +50,9 @@ func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.
 		}
 	}
 	if !slices.Equal(setup.IDs(keepers), setup.IDs(roster.GetKeepers())) {
+		if err := o.refuseOddRoster(ctx, change.Genesis, now.GetRoster().GetKeepers(), keepers); err != nil {
+			return nil, 0, err
+		}
 		if roster, err = o.orderKeepers(ctx, now, keepers); err != nil {
 			return nil, 0, err
 		}
