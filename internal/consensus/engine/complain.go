@@ -207,12 +207,15 @@ func (n *Node) judgeLeader() {
 	}
 	draft, ok := n.draft(voting.Statement{Kind: voting.Complaint, View: n.nextView()})
 	if v.grievance == "" || !ok {
-		n.self.complaint = nil
+		n.self.complaint, v.contentTick = nil, n.ticks
 		return
 	}
 	if last := n.self.complaint; last == nil || last.Vote().View != draft.View {
 		n.self.complaint, n.beatsDue = new(n.sign(draft)), true
 		n.countComplaints()
+	}
+	if v.grievance != "" && n.ticks-v.contentTick > steadyTicks {
+		n.warnOf(n.link(n.viewLeader()), "no other keeper joins this one's complaint of the leader: "+v.grievance)
 	}
 }
 

@@ -220,7 +220,7 @@ func (n *Node) tickFetching() {
 	if f.commit == nil {
 		f.committedTick = n.ticks
 	}
-	if f.open && n.waitsFor(n.link(f.source), f.askedTick, answerTicks, pauseTicks, f.failures) {
+	if f.open && n.waitsForAnswer(n.link(f.source)) {
 		return
 	}
 	if f.open {
@@ -246,6 +246,32 @@ func (n *Node) tickFetching() {
 	}
 	n.sendAsk(ask)
 }
+
+// waitsForAnswer reports whether the open ask stays with its source, and notes a source that is slow.
+func (n *Node) waitsForAnswer(source *link) bool {
+	f := &n.fetching
+	if n.isPassedOver(source) {
+		return false
+	}
+	waits := n.waitsFor(source, f.askedTick, answerTicks, pauseTicks, f.failures)
+	if n.ticks-f.askedTick >= answerTicks {
+		source.slowUntil = n.ticks + deposedTicks
+	}
+	return waits
+}
+
+// isPassedOver reports whether a keeper that has been slow to answer is not to be asked, or waited for, until the others have been tried.
+// That holds for what is committed, since a majority has it. A faulty leader could otherwise keep one follower behind for good.
+func (n *Node) isPassedOver(l *link) bool {
+	f := &n.fetching
+	isPrompt := func(other *link) bool { return n.ticks >= other.slowUntil }
+	if f.commit == nil || isPrompt(l) || f.failures.count >= len(n.links) { // guard: slow-source-is-last
+		return false
+	}
+	return n.firstFrom(0, func(other *link) bool { return n.isSource(other) && isPrompt(other) }) != nil
+}
+
+func (n *Node) isSource(l *link) bool { return n.isRecent(l) && l.beat.Committed > 0 }
 
 // failures are the asks since one was answered in full. The first of them was sent at sinceTick.
 type failures struct {
@@ -287,8 +313,7 @@ func (n *Node) askAgainIfEager() {
 
 func (n *Node) sendAsk(ask Ask) {
 	f := &n.fetching
-	isSource := func(l *link) bool { return n.isRecent(l) && l.beat.Committed > 0 }
-	source := n.firstFrom(f.source, isSource)
+	source := n.firstFrom(f.source, func(l *link) bool { return n.isSource(l) && !n.isPassedOver(l) })
 	if source == nil {
 		return
 	}

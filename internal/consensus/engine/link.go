@@ -51,6 +51,8 @@ type reputation struct {
 	snapshotTick, warnTick int64
 	// It has let a snapshot drip until that was given up. This is remembered until overranUntil.
 	overranUntil int64
+	// It has been slow to answer an ask. This is remembered until slowUntil.
+	slowUntil int64
 	// It counts as deposed before deposedUntil.
 	deposedUntil       int64
 	signedTwoHistories bool
@@ -170,6 +172,14 @@ func (n *Node) peers() []*link {
 	return slices.DeleteFunc(slices.Clone(n.links), func(l *link) bool {
 		return l == n.self || !n.isMember(l.id) && !n.isLive(l) && !slices.Contains(named, l.id)
 	})
+}
+
+// warnOf logs at most one warning a minute about a keeper.
+func (n *Node) warnOf(l *link, text string) {
+	if n.ticks >= l.warnTick {
+		l.warnTick = n.ticks + 60*second
+		n.cfg.Logger.Warn(text, "keeper", l.id)
+	}
 }
 
 func (n *Node) send(to *link, body Body) {

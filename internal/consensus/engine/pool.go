@@ -180,9 +180,8 @@ func (n *Node) takeSubmit(from *link, m *Submit) {
 	}
 	if from.submitted.take(n.pool.refilled, rationBytes, cost) { // guard: proposers-ration
 		n.addPending(from, item)
-	} else if n.ticks >= from.warnTick {
-		from.warnTick = n.ticks + 60*second
-		n.cfg.Logger.Warn("dropped proposals of a keeper that has used up its ration of the log", "keeper", from.id)
+	} else {
+		n.warnOf(from, "dropped proposals of a keeper that has used up its ration of the log")
 	}
 }
 
@@ -275,19 +274,26 @@ func (n *Node) takeRemind(from *link, m *Remind) {
 	}
 }
 
-// isCensoredAt reports whether an item is still not committed long after the leader was reminded of it, with timeouts doubled so often.
+// isCensoredAt reports whether some item is left out, with timeouts doubled so often.
 func (n *Node) isCensoredAt(doublings uint) bool {
-	return slices.ContainsFunc(n.pool.items, func(p *pending) bool {
-		ticks := omittedTicks
-		if p.Kind == Rejoin {
-			ticks += closingTicks // guard: rejoin-waits-its-turn
-		}
-		if p.isLarge() {
-			ticks += n.spreadTicks()
-		}
-		needsTime := p.Kind == Batch && !n.time.Agreed() // no other leader could stamp it either
-		return p.reminded != nil && p.spread != nil && !needsTime && n.isOverdueAt(doublings, p.dueSince(), ticks)
-	})
+	return slices.ContainsFunc(n.pool.items, func(p *pending) bool { return n.isLeftOutAt(doublings, p) })
+}
+
+func (n *Node) isOwnAndOverdue(p *pending) bool {
+	return p.from == n.self && n.isLeftOutAt(n.patience.doublings, p)
+}
+
+// isLeftOutAt reports whether an item is still not committed long after the leader was reminded of it.
+func (n *Node) isLeftOutAt(doublings uint, p *pending) bool {
+	ticks := omittedTicks
+	if p.Kind == Rejoin {
+		ticks += closingTicks // guard: rejoin-waits-its-turn
+	}
+	if p.isLarge() {
+		ticks += n.spreadTicks()
+	}
+	needsTime := p.Kind == Batch && !n.time.Agreed() // no other leader could stamp it either
+	return p.reminded != nil && p.spread != nil && !needsTime && n.isOverdueAt(doublings, p.dueSince(), ticks)
 }
 
 // pleadedAt returns the record time since which this keeper has waited for another's batch that the leader could have ordered, or zero.

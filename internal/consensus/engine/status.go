@@ -109,8 +109,8 @@ func (n *Node) waiting(s consensus.Status) string {
 		return "the leader's entries are not reaching a majority of disks"
 	case s.Leader != 0 && s.Recovering:
 		return fmt.Sprintf("this keeper is catching up under keeper %d, and has applied entry %d", s.Leader, s.Applied)
-	case s.Leader != 0 && n.view.grievance != "":
-		return fmt.Sprintf("this keeper finds fault with the leader, keeper %d: %s", s.Leader, n.view.grievance)
+	case s.Leader != 0 && slices.ContainsFunc(n.pool.items, n.isOwnAndOverdue): // guard: complaint-is-no-outage
+		return fmt.Sprintf("the leader, keeper %d, leaves this keeper's proposals out", s.Leader)
 	case s.Leader != 0:
 		return n.pace.Trouble()
 	case !n.isMember(n.cfg.ID):

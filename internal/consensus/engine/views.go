@@ -23,6 +23,8 @@ type view struct {
 	// grudge is a reason to complain that lasts for the view. grievance is the present reason, or empty.
 	grudge, grievance string
 	resigns           bool
+	// contentTick is when the node last had no complaint.
+	contentTick int64
 
 	// On the leader. It may lead once the write ledFrom is durable. That is zero unless it began the view in this run.
 	ledFrom uint64
@@ -51,7 +53,7 @@ func (n *Node) leads() bool {
 
 // enterView follows every change of the state's view or generation.
 func (n *Node) enterView() {
-	n.view = view{enteredTick: n.ticks}
+	n.view = view{enteredTick: n.ticks, contentTick: n.ticks}
 	n.self.complaint, n.fetching.base = nil, nil
 	n.ballots.tally.Prune(&n.state)
 	n.pool.changed, n.beatsDue = true, true

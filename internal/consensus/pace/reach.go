@@ -18,9 +18,8 @@ const (
 
 // Why a keeper cannot take posts.
 const (
-	lagCutOff     = "this keeper's links to most others are down, slow or one-way, or lose large packets"
-	lagLeaderLink = "this keeper's link to the leader is slow or one-way, or loses large packets"
-	lagNoProofs   = "this keeper cannot store openings' proofs on a majority of keepers"
+	lagCutOff   = "this keeper's links to most others are down, slow or one-way, or lose large packets"
+	lagNoProofs = "this keeper cannot store openings' proofs on a majority of keepers"
 )
 
 // path is what has come from another keeper's run.
@@ -55,6 +54,8 @@ type reach struct {
 	// trouble is why it cannot, once that has lasted for blameTicks since fineTick.
 	trouble  string
 	fineTick int64
+	// leaderFineTick is when it last had no cause to blame the leader for their link.
+	leaderFineTick int64
 }
 
 func (m *Monitor) tickReach() {
@@ -67,12 +68,15 @@ func (m *Monitor) tickReach() {
 	if m.ticks-r.fineTick <= blameTicks {
 		r.trouble = ""
 	}
+	f := m.facts
+	if !f.Current || !f.Member || r.cutOff || f.Leader == 0 || m.isSound(f.Leader) || m.peer(f.Leader).CutOff {
+		r.leaderFineTick = m.ticks
+	}
 }
 
 // BlamesLeader reports whether this keeper has sound links to a majority, and none to the leader.
-func (m *Monitor) BlamesLeader() bool {
-	return m.reach.trouble == lagLeaderLink && m.findTrouble() == lagLeaderLink
-}
+// That is no reason to lag: the others pass its posts on, and a faulty leader could otherwise take any one keeper out of service.
+func (m *Monitor) BlamesLeader() bool { return m.ticks-m.reach.leaderFineTick > blameTicks }
 
 func (m *Monitor) findTrouble() string {
 	switch f := m.facts; {
@@ -80,8 +84,6 @@ func (m *Monitor) findTrouble() string {
 		return ""
 	case m.reach.cutOff:
 		return lagCutOff
-	case f.Leader != 0 && !m.isSound(f.Leader) && !m.peer(f.Leader).CutOff:
-		return lagLeaderLink
 	case f.NoProofs:
 		return lagNoProofs
 	}

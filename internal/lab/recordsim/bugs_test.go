@@ -110,6 +110,7 @@ var bugs = []bug{
 	swap("links-lead-to-certificate", "$a == $b", "p != nil && p.parent.Index == $b.Index"),
 	drop("ask-another"),
 	never("drip-counts-once"),
+	always("slow-source-is-last"),
 	never("earlier-copy-stays-known"),
 	never("batches-between-closings"),
 	drop("rejoin-waits-its-turn"),
@@ -137,6 +138,7 @@ var bugs = []bug{
 	never("complain-of-silence"),
 	never("complain-of-stall"),
 	never("complain-of-link"),
+	swap("complaint-is-no-outage", "slices.ContainsFunc($a, $b)", `$recv.view.grievance != ""`),
 	swap("ahead-is-proven", "$a < $b", "true"),
 	never("allowance-ends"),
 	never("others-know-better"),
@@ -164,6 +166,8 @@ var bugs = []bug{
 // scripts name the test that catches a bug, where random schedules seldom or never do.
 var scripts = map[string]string{
 	"liar-is-no-sole-heir":       "TestALiarThatClaimsTheOnlySoundLinksDoesNotKeepTheLead",
+	"slow-source-is-last":        "TestALeaderKeepsNoSingleFollowerOutOfService",
+	"complaint-is-no-outage":     "TestALeaderKeepsNoSingleFollowerOutOfService",
 	"drip-counts-once":           "TestAKeeperThatDripsBytesHoldsUpOnlyOneRefill",
 	"base-replaces-lock":         "TestABaseReplacesAHigherLock",
 	"leaves-name-view":           "TestLeavesForAnEarlierViewBeginNoLaterOne",

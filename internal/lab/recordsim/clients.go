@@ -2,12 +2,15 @@ package recordsim
 
 import (
 	"fmt"
+	"strings"
 )
 
 // clients propose and read at any sound keeper.
 type clients struct {
 	// proposedMs has the true time at which each item was first proposed.
 	proposedMs map[string]int64
+	// largeShare of the items are large.
+	largeShare float64
 }
 
 // read is one that is under way, and the state that was confirmed when it began.
@@ -18,8 +21,18 @@ type read struct {
 
 func (w *world) newItem(via uint64) string {
 	item := fmt.Sprintf("%d via %d", len(w.clients.proposedMs), via)
-	w.clients.proposedMs[item] = w.trueMs()
+	if w.chance(w.clients.largeShare) {
+		w.counts["large item"]++
+		item = enlarged(item)
+	}
+	w.clients.proposedMs[item[:min(len(item), nameBytes)]] = w.trueMs()
 	return item
+}
+
+// enlarged returns an item that is just too large for the urgent lane. It begins and ends with its name.
+func enlarged(name string) string {
+	const urgentBytes = 16 << 10
+	return name + strings.Repeat(" ", urgentBytes) + name
 }
 
 // propose ignores a refusal, as a keeper's core does. It sees its item applied, or proposes it again.
@@ -43,6 +56,7 @@ func (w *world) read(k *keeper) (round uint64) {
 }
 
 func (w *world) startClients() {
+	w.clients.largeShare = pick(w, 0, 0, 0, 0.3)
 	w.repeat(pick[int64](w, 70, 200, 200, 500), func() {
 		k := pick(w, w.keepers...)
 		w.propose(k, w.newItem(k.id))

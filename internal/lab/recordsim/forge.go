@@ -75,6 +75,7 @@ func (l *liar) falsifyBeat(to uint64, b engine.Beat) *engine.Beat {
 	if l.chance(0.5) && l.does(misreports, to) {
 		l.misreport(&b)
 	}
+	l.tellStory(to, &b)
 	return &b
 }
 
@@ -246,7 +247,7 @@ func (l *liar) offerFlaw(g *generation, s voting.State, stamp int64) {
 	}
 	pick(l.world,
 		func() { offer(stamp+day, l.newBatch()) },
-		func() { offer(stamp+liarAheadMs/2, l.newBatch()) },
+		func() { offer(stamp+l.rand.Int64N(liarAheadMs), l.newBatch()) },
 		func() { offer(last-1, l.newBatch()) },
 		func() { offer(last, closing([]uint64{l.id}, l.id)) },
 		func() { offer(last+day, closing(g.Roster, l.id)) },

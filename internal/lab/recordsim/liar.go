@@ -19,6 +19,7 @@ type liar struct {
 	// shows has the face that each keeper is shown.
 	shows  [maxKeepers + 1]*face
 	habits habits
+	story  story
 	// run is that of the twins.
 	run uint64
 	// said has some of its earlier messages.
@@ -61,11 +62,17 @@ const (
 	misanswers      habit = "gives false answers"
 	frames          habit = "frames others"
 	garbles         habit = "flips bits"
+	feignsHealth    habit = "lies about its health"
+	feignsClock     habit = "lies about its clock"
+	feignsHoldings  habit = "lies about what it holds"
+	scatters        habit = "scatters large junk"
+	jams            habit = "sends nothing large"
 )
 
 var allHabits = []habit{
 	signsEverything, campaigns, showsProofs, opensFreely, offersTwoChains, offersFlaws, holdsTimeBack, counterfeits, withholdsVotes, withholdsOffers,
 	withholdsData, ignores, censors, drips, replays, flapsRuns, spamsRejoins, misreports, hidesClock, misanswers, frames, garbles,
+	feignsHealth, feignsClock, feignsHoldings, scatters, jams,
 }
 
 // habits has the victims of each.
@@ -85,7 +92,7 @@ func (h habits) String() string {
 
 func (w *world) newLiar(id uint64, twins int) {
 	l := &liar{world: w, id: id, habits: habits{}}
-	w.liar = l
+	w.liar, l.story = l, l.newStory()
 	for number := range twins {
 		f := &face{number: number, hearsAll: true}
 		f.twin = &keeper{id: id, face: f, disk: w.foundedDisk()}
@@ -132,11 +139,11 @@ func (l *liar) fallSilent() {
 func (w *world) changeLies() {
 	l := w.liar
 	share := pick(w, 0.05, 0.15, 0.35)
-	l.habits = habits{}
+	l.habits, l.story = habits{}, l.newStory()
 	for _, name := range allHabits {
 		isBasic := name == signsEverything || name == campaigns || name == opensFreely
 		if w.chance(share) || isBasic && w.chance(0.5) {
-			l.habits[name] = pick(w, everyone, w.anySet())
+			l.habits[name] = w.anyVictims()
 		}
 	}
 	w.tracef("keeper %d now lies: %v", l.id, l.habits)
@@ -151,6 +158,11 @@ func (w *world) changeLies() {
 			l.wake(f)
 		}
 	}
+}
+
+// anyVictims may be a single keeper, whose complaint moves nobody.
+func (w *world) anyVictims() set {
+	return pick(w, everyone, everyone, w.anySet(), w.anySet(), setOf(pick(w, w.keepers...).id))
 }
 
 // does reports whether the liar has a habit towards a keeper, and counts that.
@@ -179,6 +191,8 @@ func (l *liar) hear(m engine.Message) {
 		}
 	case *engine.Votes:
 		l.echo(m.From, body)
+	case *engine.Holds:
+		l.claimHoldings(m.From, body)
 	}
 	for _, f := range l.faces {
 		if f.hearsAll || l.shows[m.From] == f {
@@ -196,7 +210,7 @@ func (l *liar) isCensored(item engine.Item) bool {
 func (l *liar) speak(f *face, m engine.Message) {
 	const mostSaid = 64
 	l.run = m.Run
-	if m.To > maxKeepers || l.shows[m.To] != f || l.does(ignores, m.To) {
+	if m.To > maxKeepers || l.shows[m.To] != f || l.does(ignores, m.To) || !m.Urgent() && l.does(jams, m.To) {
 		return
 	}
 	m.Standing = engine.Current
@@ -227,6 +241,10 @@ func (l *liar) falsify(to uint64, body engine.Body) engine.Body {
 	case *engine.Votes:
 		if l.does(withholdsVotes, to) {
 			return nil
+		}
+	case *engine.Holds:
+		if l.does(feignsHoldings, to) {
+			return &engine.Holds{Items: l.story.holds(body.Items, nil)}
 		}
 	case *engine.Offer:
 		if l.does(withholdsOffers, to) || l.habits[offersTwoChains]|l.habits[offersFlaws]|l.habits[holdsTimeBack] != 0 && l.isStormy {
@@ -282,6 +300,9 @@ func (l *liar) scheme() {
 	}
 	if l.does(spamsRejoins, k.id) {
 		l.tell(k.id, &engine.Submit{Item: engine.NewItem(engine.Rejoin, binary.BigEndian.AppendUint64(nil, l.rand.Uint64()))})
+	}
+	if l.habits[scatters] != 0 && l.chance(0.1) && l.does(scatters, k.id) {
+		l.scatter()
 	}
 	if f := pick(l.world, l.faces...); l.chance(0.1) {
 		l.propose(f.twin, l.newLie())

@@ -336,6 +336,25 @@ func TestALeaderThatSaysItsLinksAreBadIsReplaced(t *testing.T) {
 	c.want(lagged == 0 && !c.leads(1), "keepers %v have lagged", lagged)
 }
 
+// One complaint replaces no leader, so the victim must do without it.
+func TestALeaderKeepsNoSingleFollowerOutOfService(t *testing.T) {
+	testmode.Full(t)
+	for _, names := range [][]habit{
+		{ignores}, {jams}, {hidesClock}, {feignsHealth}, {scatters, censors}, {withholdsOffers, withholdsData}, {withholdsOffers, withholdsData, drips}, {withholdsData, drips},
+	} {
+		t.Run(fmt.Sprint(names), func(t *testing.T) {
+			c := lying(t, 6)
+			c.liar.story.health = []func(*engine.Beat){func(b *engine.Beat) { b.Pace.Receives, b.Resigns = false, true }}
+			for _, name := range names {
+				c.liar.habits[name] = setOf(4)
+			}
+			c.repeat(tickMs, c.liar.scheme)
+			c.keepProposing(12*second, 2)
+			c.expectServing(4, 10*second)
+		})
+	}
+}
+
 // It says so while it is needed for a majority. That must not outlast the need by much.
 func TestALiarsWordOnItsDiskSpoilsNoTimeout(t *testing.T) {
 	for _, ticks := range []int64{1 << 60, 1 << 40, 5 * minute / tickMs, -1 << 62} {

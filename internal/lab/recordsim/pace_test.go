@@ -14,6 +14,9 @@ import (
 // loadStepMs is the time between two proposals of a steady load.
 const loadStepMs = 100
 
+// servingMs allows for two reminders and a fetch.
+const servingMs = 1500
+
 func (c *cluster) lagging() []uint64 {
 	return slices.DeleteFunc(c.up(), func(id uint64) bool { return !c.status(id).Lagging })
 }
@@ -346,12 +349,29 @@ func TestAKeeperWithABadLinkSaysSoAndTheOthersCarryOn(t *testing.T) {
 	}
 }
 
-func TestAFollowerThatCannotCallTheLeaderLags(t *testing.T) {
+// expectServing has a keeper be ready all the time, and commit and read promptly each time.
+func (c *cluster) expectServing(id uint64, lengthMs int64) {
+	c.t.Helper()
+	for end := c.nowMs + lengthMs; c.nowMs < end && !c.t.Failed(); {
+		for _, itemOf := range []func(string) string{small, large} {
+			began, item := c.nowMs, itemOf(fmt.Sprint("post at ", c.nowMs))
+			c.offer(id, item)
+			c.until("a commit", func() bool { return c.has(id, item) || c.status(id).Waiting != "" })
+			c.want(c.status(id).Waiting == "", "keeper %d is not ready", id)
+			c.readMs(id)
+			c.want(c.nowMs-began <= servingMs, "a commit and a read took %d ms", c.nowMs-began)
+		}
+		c.run(loadStepMs)
+	}
+}
+
+func TestAFollowerThatCannotCallTheLeaderServesThroughTheOthers(t *testing.T) {
+	testmode.Full(t)
 	c := running(t, 5)
 	c.lose(from(2).and(to(1)))
-	lagged, _ := c.load(10 * second)
-	c.want(lagged == setOf(2) && c.status(2).Lagging && c.leads(1), "these lagged: %v", lagged)
-	c.expectWaiting(2, "link to the leader")
+	c.run(2 * second)
+	c.expectServing(2, 10*second)
+	c.want(c.leads(1), "one bad link has cost an election")
 }
 
 func TestFollowersThatReachOnlyTheLeaderSendTheirHostsThere(t *testing.T) {

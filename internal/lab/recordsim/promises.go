@@ -23,6 +23,8 @@ const (
 	NoSoundKeeperNamed Promise = "no sound keeper is accused"
 	NoSoundKeeperHalts Promise = "no sound keeper halts"
 	Progress           Promise = "the record runs"
+	InService          Promise = "a sound keeper with a quorum stays in service"
+	SoundLeadersStay   Promise = "a liar alone replaces no sound leader"
 	// ForksHalt holds beyond those faults.
 	ForksHalt Promise = "a keeper that meets two histories halts"
 )

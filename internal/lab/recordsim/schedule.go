@@ -59,11 +59,14 @@ type Result struct {
 // progressMs is how long keepers that must make progress have for it. Their timeouts have often doubled in the storm before.
 const progressMs = 120 * second
 
-// Run plays a seed's schedule: storms, each followed by a lull in which as few keepers as must do have to serve, and then a calm.
+// Run plays a seed's schedule: perhaps a siege, then storms, each followed by a lull in which as few keepers as must do have to serve, and then a calm.
 // It returns a *Violation if a promise was broken. It describes all that happens to trace, unless that is nil.
 func Run(setting Setting, seed uint64, trace io.Writer) (Result, error) {
 	w := newWorld(setting, seed, trace)
 	w.found()
+	if w.chance(siegeShare) {
+		w.siege()
+	}
 	for range pick(w, 1, 1, 2) {
 		w.storm()
 		w.lull()
@@ -174,6 +177,9 @@ func (w *world) lull() {
 		w.net.deaf[k.id] &^= side
 	}
 	w.expectService(talking)
+	if w.chance(steadyShare) {
+		w.expectSteadyService(talking)
+	}
 }
 
 // mustRun reports whether some sound keepers make a quorum of the latest roster that any of them knows, and of all that may follow it.
@@ -212,14 +218,17 @@ func (w *world) mustRun(talking []*keeper) bool {
 	})
 }
 
+// staying returns those of some keepers that are members, and have not been ordered out.
+func (w *world) staying(keepers []*keeper) []*keeper {
+	members := setOf(w.lastOrder().Voters...) & setOf(w.history.latest().order.Voters...)
+	return slices.DeleteFunc(slices.Clone(keepers), func(k *keeper) bool { return !members.has(k.id) })
+}
+
 // expectService has each of some keepers commit an item and finish a read, if it is and stays a member.
 func (w *world) expectService(keepers []*keeper) {
-	staying := setOf(w.lastOrder().Voters...) & setOf(w.history.latest().order.Voters...)
 	var errands []*errand
-	for _, k := range keepers {
-		if staying.has(k.id) {
-			errands = append(errands, &errand{keeper: k, item: w.newItem(k.id)})
-		}
+	for _, k := range w.staying(keepers) {
+		errands = append(errands, &errand{keeper: k, item: w.newItem(k.id)})
 	}
 	began := w.nowMs
 	served := w.await(progressMs, func() bool {

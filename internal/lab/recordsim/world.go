@@ -1,7 +1,7 @@
 // Package recordsim plays the record's engine through faults, in virtual time. A seed decides everything, so a failure replays.
 //
 // Each keeper is a real engine.Node with a real log on a simulated disk (keeper.go). A schedule (schedule.go) strikes them
-// with faults (faults.go), changes them (changes.go), and may make one a liar (liar.go, forge.go). One checker judges each
+// with faults (faults.go), changes them (changes.go), and may make one a liar (liar.go, forge.go, reports.go). One checker judges each
 // promise (promises.go), from what the keepers apply (history.go) and from what they sign (witness.go).
 package recordsim
 
@@ -44,8 +44,11 @@ type world struct {
 	// forked is set once a world whose faults are more than its roster bears has forked.
 	forked bool
 	// isStormy is set while faults strike.
-	isStormy  bool
-	slowestMs int64
+	isStormy bool
+	// isBesieged is set while the liar is the only fault. soundLeader is the first sound one under which all have then been ready.
+	isBesieged  bool
+	soundLeader uint64
+	slowestMs   int64
 }
 
 func newWorld(setting Setting, seed uint64, trace io.Writer) *world {
