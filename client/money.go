@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -36,9 +37,10 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 	}
 	var first opinion[answer]
 	repeat := repeater(r)
+	hash := sync.OnceValue(func() []byte { return protocol.OrderContentHash(r.GetOrder()) })
 	agreed, err := confirm(ctx, c, func(ctx context.Context, keeper *Client) (answer, error) {
 		if keeper != c && first.err == nil {
-			return keeper.recallOr(ctx, r.GetOrder(), repeat)
+			return keeper.recallOr(ctx, r.GetOrder(), hash, repeat)
 		} else if keeper != c {
 			return repeat(ctx, keeper)
 		}
@@ -91,11 +93,11 @@ func repeater(r *pb.PostOrderRequest) func(context.Context, *Client) (*pb.PostOr
 const leastRecalled = 100
 
 // recallOr asks a keeper by its hash whether it has carried out a large order. It repeats the order unless so, as also to a keeper of version 6.
-func (c *Client) recallOr(ctx context.Context, o *pb.Order, repeat question[*pb.PostOrderResponse]) (*pb.PostOrderResponse, error) {
+func (c *Client) recallOr(ctx context.Context, o *pb.Order, hash func() []byte, repeat question[*pb.PostOrderResponse]) (*pb.PostOrderResponse, error) {
 	if len(o.GetTransfers()) < leastRecalled {
 		return repeat(ctx, c)
 	}
-	recall := &pb.PostOrderRequest{Recall: &pb.OrderRecall{Id: o.GetId(), ContentHash: protocol.OrderContentHash(o)}}
+	recall := &pb.PostOrderRequest{Recall: &pb.OrderRecall{Id: o.GetId(), ContentHash: hash()}}
 	answer, keeper, err := whoAnswers(ctx, c.unobserved(), asking((*Client).postOrder, recall))
 	// A repeat that names other rows to leave out is refused, and the keeper must say so itself.
 	if isKeepersRefusal(err) || err == nil && !o.GetSkipShort() && !slices.Equal(answer.GetShort(), o.GetLeaveOut()) {

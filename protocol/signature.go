@@ -1,11 +1,14 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	cofactored "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -39,6 +42,18 @@ func CheckKey(key []byte) error {
 		return malformed("%.40x is not a usable Ed25519 public key; check it for a typing mistake", key)
 	}
 	return nil
+}
+
+// CheckKeys is CheckKey for many, on all cores. It returns the place of the first that is refused.
+func CheckKeys(keys [][]byte) (place int, err error) {
+	const keysAWorker = 256
+	errs := make([]error, len(keys))
+	parallel.Runs(len(keys), keysAWorker, func(from, to int) {
+		for i := from; i < to; i++ {
+			errs[i] = CheckKey(keys[i])
+		}
+	})
+	return slices.IndexFunc(errs, func(err error) bool { return err != nil }), cmp.Or(errs...)
 }
 
 // usablePoint returns nil unless a key is the one encoding of a point that is not of small order.

@@ -64,7 +64,8 @@ func ReceiptHash(network []byte, r *pb.Receipt) []byte {
 
 // OrderContentHash identifies what an order does, whenever it was signed.
 func OrderContentHash(o *pb.Order) []byte {
-	f := canon.New("order-content").Uint(uint64(len(o.GetTransfers())))
+	const usualRowBytes = 64
+	f := slices.Grow(canon.New("order-content"), usualRowBytes*len(o.GetTransfers())).Uint(uint64(len(o.GetTransfers())))
 	for _, t := range o.GetTransfers() {
 		f = f.Bytes(t.GetHost()).Text(t.GetName()).Uint(t.GetCredit()).Uint(t.GetDebit())
 	}

@@ -229,16 +229,14 @@ func (v Verifier) verifyOrder(o *pb.Order) error {
 
 // checkCredited refuses the first unusable key that gets a credit. Every keeper waits for this before it applies the order.
 func checkCredited(transfers []*pb.Transfer) error {
-	const keysAWorker = 256
-	errs := make([]error, len(transfers))
-	parallel.Runs(len(transfers), keysAWorker, func(from, to int) {
-		for i, t := range transfers[from:to] {
-			if t.GetCredit() > 0 {
-				errs[from+i] = protocol.CheckKey(t.GetHost())
-			}
+	keys := make([][]byte, 0, len(transfers))
+	for _, t := range transfers {
+		if t.GetCredit() > 0 {
+			keys = append(keys, t.GetHost())
 		}
-	})
-	return cmp.Or(errs...)
+	}
+	_, err := protocol.CheckKeys(keys)
+	return err
 }
 
 func (v Verifier) verifyProof(o *pb.Opening) error {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/assay/internal/support/formula"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // Amount is one row of a file of credits or debits. It has a name, a key or both.
@@ -46,6 +47,8 @@ var amountsLayout = layout{
 func ReadAmounts(r io.Reader, debit bool, totals Totals) (rows []Amount, ignored Ignored, err error) {
 	control := newControl(totals)
 	var figures []figure
+	var funded [][]byte
+	var fundedLines []int
 	ignored, err = scan(r, amountsLayout, control, func(record record, line int) error {
 		row, err := ParseAmount(record.name, record.key, record.amount)
 		if plain := formula.Unescape(record.name); record.key == "" && plain != record.name {
@@ -62,11 +65,14 @@ func ReadAmounts(r io.Reader, debit bool, totals Totals) (rows []Amount, ignored
 		}
 		control.add("amount", row.Amount)
 		figures = append(figures, figure{line, row.Name, row.Key != nil, row.Amount})
-		if err != nil || debit {
-			return err
+		if err == nil && !debit && row.Key != nil {
+			funded, fundedLines = append(funded, row.Key), append(fundedLines, line)
 		}
-		return checkKey(row.Key)
+		return err
 	})
+	if place, err := protocol.CheckKeys(funded); err != nil {
+		return nil, Ignored{}, fmt.Errorf("line %d: %w", fundedLines[place], err)
+	}
 	if err := cmp.Or(err, control.checkNoSubtotal("amount", figures, runFromTop), control.check()); err != nil {
 		return nil, Ignored{}, err
 	}

@@ -105,6 +105,9 @@ func withoutExponent(text string) string {
 // parseWhole reads a whole number. Its errors complete a sentence about the value.
 func parseWhole(text string) (uint64, error) {
 	const fix = "format the column as plain whole numbers"
+	if value, err := strconv.ParseUint(text, 10, 63); err == nil {
+		return value, nil
+	}
 	isAmbiguous := ambiguousNumber.MatchString(text) || zerosOrGroup.MatchString(text)
 	if groups := wholeNumber.FindStringSubmatch(withoutExponent(text)); groups != nil && !isAmbiguous {
 		value, err := strconv.ParseUint(notDigit.ReplaceAllString(strings.Join(groups[1:], ""), ""), 10, 63)
