@@ -15,6 +15,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Mending the engine](mending-the-engine.md) | An old disk left alone, four syncs for two, a star of keepers, and liars on real processes. |
 | [Failures under load](failures-under-load.md) | A lone keeper's old disk halted the sound ones, and what else an overloaded test run showed. |
 | [Large batches wait for holders](large-batches-wait-for-holders.md) | Why thin links changed the leader, and the eight steps to none. |
+| [One follower against the leader](one-follower-against-the-leader.md) | Three ways in which a faulty leader kept one keeper out of service, and a liar that keeps up lies about its health, clock and pool. |
 | [Timing the record](timing-the-record.md) | Lone posts, a burst and a frozen site through real keepers, beside version 6. |
 | [The handover from Raft](handover.md) | The end of Raft's log is the new engine's first snapshot: two seals and one write, and no new message. |
 | [What became of the Raft replica's fault tests](replica-tests-on-signed-votes.md) | Which are ported to the new engine, and which have no meaning there. |

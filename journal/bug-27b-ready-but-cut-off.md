@@ -1,5 +1,7 @@
 # Bug 27b: a keeper that could take no post said that it was ready
 
+> **Later:** with signed votes, a bad link to the leader alone [is no cause to lag](one-follower-against-the-leader.md).
+
 **Found by** a model's independent test of clients' recorded requests.
 
 **How it showed.** A follower that heard the leader but could not call it held each post for 15 s, and up to 7 of 20 hosts missed a seal. Followers that reached the leader but not each other

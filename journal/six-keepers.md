@@ -42,7 +42,16 @@ But the newcomer gets its certificate from that command, and is started afterwar
 
 Plain `assay status` cannot tell a change that only four have followed from an old one with two keepers down. We first meant to call both unsafe, which would alarm every operator who has lost a site. It now states the condition, and that too few keepers confirm it at the moment.
 
-**Removing one of six is not refused.** An operator may want five, and scripts that add one and then remove one pass through six. The command says what the five will bear. The manual now replaces a faulty keeper in one step. That keeper then has its seed share until its successor runs, which is one of the four that a seed needs.
+**Six become five or seven only with `--force`.** At first the command only said what the five would bear, once the change was ordered. But version 6's manual removes a stolen keeper and then adds another, and in between a liar can fork the five.
+
+| refuse a change to an odd number | why not |
+| --- | --- |
+| never | The habit that the old manual taught is the unsafe one. |
+| from any even roster | Every growth from three to six passes from four to five. |
+| from any even roster of six or more | A program for version 6 that adds a sixth keeper and then removes one would fail. |
+| **the same, if the network was founded so or states its sites** | Version 6 has no sites. Its program still fails on a network that it founded with six. |
+
+The check is the command's, not a rule, and a draft that is signed already is not judged again. The manual replaces a faulty keeper in one step. That keeper then has its seed share until its successor runs, which is one of the four that a seed needs.
 
 **Sites are stated, never inherited.** A keeper that replaces one of a lost site stands elsewhere. So a newcomer has no site, and the status says so until the operator states one. `assay init --sites` signs the first list with generation 0. With generation 1, the first relay got the ID 2, and the guide's `relay-1` did not exist.
 

@@ -60,7 +60,7 @@ The first five finds need one faulty keeper of six. None lost confirmed data, an
 
 Seven runs under load had 158 faults, among them 21 old disks and 30 replacements. Four had a liar, and four began on version 6. They kept 10,187 confirmed orders, 22,143 balances, 6,499 verdicts and 69 epochs. The tester did not try relays, buckets, power cuts, real delay or more than four hosts, and planted no fault to test its checker.
 
-Seen once each, and not followed up: a faulty leader kept one sound follower out of service, and a change of keepers that version 6 had left waiting stayed so after `upgrade activate --force`.
+A faulty leader was once seen to keep one sound follower out of service, which is [fixed](one-follower-against-the-leader.md). Seen once, and not followed up: a change of keepers that version 6 had left waiting stayed so after `upgrade activate --force`.
 
 ## Pushed news, the scheduler and notes, from c619cca0 on
 
