@@ -8,13 +8,13 @@ The simulation had missed this, and [five other faults](mending-the-engine.md#wh
 ## The simulation
 
 - **The liar keeps to a story** (`reports.go`): up to three lies about its health and three about its clock, and one about the large items that it holds. It also withholds the bulk lane, and scatters large junk. Its victim may be a single keeper. In a quarter of the schedules, three in ten of the clients' items are large.
-- **A quarter of the schedules begin with a siege** (`siege.go`), in which the liar and perhaps one restart are the only faults. Storms excuse changes of leader and stamps that are far ahead. Here every sound keeper must be ready for 6 s on end, record time must stay within 0.5 s, and no sound leader may be replaced. Some lulls ask for the first of those too.
+- **A quarter of the schedules begin with a siege** (`siege.go`), in which the liar and perhaps one restart are the only faults. Storms excuse changes of leader and stamps that are far ahead. Here every sound keeper must serve for 6 s on end, record time must stay within 0.5 s, and no sound leader may be replaced. Some lulls ask for the first of those too.
 
 The unchanged engine then failed 5 of 3,000 schedules, all for the first cause below. The other two came from reading what else depends on one keeper's view of the leader, and were shown by a script.
 
 | what the leader does to one follower | what followed | mend |
 | --- | --- | --- |
-| It is silent, hides its clock, sends nothing large, or says that it receives nothing. | The follower lagged for its link to the leader, and refused every client. | That link is cause for a complaint, and no longer for lag. |
+| It is silent, hides its clock, sends nothing large, or says that it receives nothing. | The follower lagged for its link to the leader, and refused every client. | It complains, and goes on serving. Its status still names the link. |
 | It says that it resigns, or leaves out junk that it gave only to that follower. | Any grievance failed `/readyz` and `assay status --wait`. | Only the keeper's own overdue proposal does. A lone complaint is logged. |
 | It withholds offers or batches, and drips bytes in place of answers. | Each fetch began at the leader and waited 8 s, so the follower stayed behind. | A source that has been slow is asked last for what is committed. |
 
@@ -26,7 +26,8 @@ The unchanged engine then failed 5 of 3,000 schedules, all for the first cause b
 | Lag once the keeper's own posts are measured to be slow | The leader can make them slow. |
 | Stay with whichever source last answered | A liar that answers in full just before the limit stays the source. |
 | Never begin a fetch at the leader | A faulty follower then takes its place, and only the leader surely has what is not yet committed. |
-| **Serve through the others** | |
+| Serve, and call that ready | Built first. A link that is truly broken then showed only in a log, and the case `short_one_way_cuts` waits for a keeper to report it. |
+| **Serve through the others, and say so** | A faulty leader can still make one keeper fail `/readyz`, with a reason that points at the leader. No client or relay goes by that. |
 
 The rule that such a follower lags came from [Raft](bug-27b-ready-but-cut-off.md), where a post needed the link. Now the others pass its batches on after 0.5 s, votes come from all, and a read asks no leader.
 

@@ -141,12 +141,17 @@ func (m *Monitor) NoteApplied(index uint64) { m.applied, m.appliedTick = index, 
 // Lag says why this keeper lagged at the last tick, if it did.
 func (m *Monitor) Lag() string { return m.lag }
 
-// Trouble says why a keeper that does not lag still cannot take posts, if so.
+// Trouble says what is amiss with a keeper that does not lag, if anything.
 func (m *Monitor) Trouble() string {
-	if m.reach.trouble == "" && m.stuckFor(stoppedTicks) {
+	switch {
+	case m.reach.trouble != "":
+		return m.reach.trouble
+	case m.stuckFor(stoppedTicks):
 		return "this keeper has stopped applying entries"
+	case m.BlamesLeader():
+		return ServesThroughOthers
 	}
-	return m.reach.trouble
+	return ""
 }
 
 // KeepsUp reports whether a keeper does not lag, and has sound links to this one and to a majority.

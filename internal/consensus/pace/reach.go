@@ -22,6 +22,9 @@ const (
 	lagNoProofs = "this keeper cannot store openings' proofs on a majority of keepers"
 )
 
+// ServesThroughOthers is the one trouble that keeps no client from being served.
+const ServesThroughOthers = "this keeper serves through the others, since its link to the leader is slow or one-way, or loses large packets"
+
 // path is what has come from another keeper's run.
 type path struct {
 	met bool

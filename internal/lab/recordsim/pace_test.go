@@ -349,15 +349,15 @@ func TestAKeeperWithABadLinkSaysSoAndTheOthersCarryOn(t *testing.T) {
 	}
 }
 
-// expectServing has a keeper be ready all the time, and commit and read promptly each time.
+// expectServing has a keeper serve all the time, and commit and read promptly each time.
 func (c *cluster) expectServing(id uint64, lengthMs int64) {
 	c.t.Helper()
 	for end := c.nowMs + lengthMs; c.nowMs < end && !c.t.Failed(); {
 		for _, itemOf := range []func(string) string{small, large} {
 			began, item := c.nowMs, itemOf(fmt.Sprint("post at ", c.nowMs))
 			c.offer(id, item)
-			c.until("a commit", func() bool { return c.has(id, item) || c.status(id).Waiting != "" })
-			c.want(c.status(id).Waiting == "", "keeper %d is not ready", id)
+			c.until("a commit", func() bool { return c.has(id, item) || c.at(id).whyNotServing() != "" })
+			c.want(c.at(id).whyNotServing() == "" && !c.status(id).Lagging, "keeper %d does not serve", id)
 			c.readMs(id)
 			c.want(c.nowMs-began <= servingMs, "a commit and a read took %d ms", c.nowMs-began)
 		}
@@ -372,6 +372,7 @@ func TestAFollowerThatCannotCallTheLeaderServesThroughTheOthers(t *testing.T) {
 	c.run(2 * second)
 	c.expectServing(2, 10*second)
 	c.want(c.leads(1), "one bad link has cost an election")
+	c.expectWaiting(2, "link to the leader")
 }
 
 func TestFollowersThatReachOnlyTheLeaderSendTheirHostsThere(t *testing.T) {

@@ -2,11 +2,13 @@ package recordsim
 
 import (
 	"slices"
+	"strings"
 
+	"kestrelgrid.example/assay/internal/consensus/pace"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
 )
 
-// A commit now and then is not service: a keeper that says it is not ready loses its clients. And storms excuse much, such as
+// A commit now and then is not service: a keeper that lags turns its clients away. And storms excuse much, such as
 // changes of leader and stamps that are far ahead. So some schedules begin with a siege, in which the liar is the only fault.
 
 const (
@@ -52,7 +54,7 @@ func (w *world) siege() {
 	w.isBesieged = false
 }
 
-// expectSteadyService waits until some keepers have all been ready for a while.
+// expectSteadyService waits until some keepers have all served for a while.
 func (w *world) expectSteadyService(keepers []*keeper) {
 	w.note("steady service")
 	w.expectSteadyFor(steadyMs, w.staying(keepers))
@@ -64,7 +66,7 @@ func (w *world) expectSteadyFor(lengthMs int64, keepers []*keeper) {
 	sinceMs := w.nowMs
 	isSteady := w.await(progressMs+lengthMs, func() bool {
 		for _, k := range keepers {
-			if word := k.whyNotReady(); word != "" {
+			if word := k.whyNotServing(); word != "" {
 				last, lastWord, sinceMs = k, word, w.nowMs
 			}
 		}
@@ -78,11 +80,11 @@ func (w *world) expectSteadyFor(lengthMs int64, keepers []*keeper) {
 	}
 }
 
-func (k *keeper) whyNotReady() string {
+func (k *keeper) whyNotServing() string {
 	if !k.isRunning() {
 		return "it is down"
 	}
-	return k.Status().Waiting
+	return strings.TrimPrefix(k.Status().Waiting, pace.ServesThroughOthers)
 }
 
 // checkSiege holds keepers to their clocks, and to a sound leader.
@@ -97,7 +99,7 @@ func (w *world) checkSiege() {
 	if w.soundLeader != 0 && leader != 0 && leader != w.soundLeader {
 		w.breaks(SoundLeadersStay, "keeper %d has taken the place of keeper %d%s", leader, w.soundLeader, w.describe())
 	}
-	if !w.isLiar(leader) && leader != 0 && !slices.ContainsFunc(w.running(), func(k *keeper) bool { return !isFollowed(k) || k.whyNotReady() != "" }) {
+	if !w.isLiar(leader) && leader != 0 && !slices.ContainsFunc(w.running(), func(k *keeper) bool { return !isFollowed(k) || k.whyNotServing() != "" }) {
 		w.soundLeader = leader
 	}
 }
