@@ -118,3 +118,9 @@ The planner runs every sample through one interface of three methods, `checker` 
 | the second verifier's invented markets | They need not set the two new fields, which its invented modules must. |
 
 While those markets still sought the new fields, they ran on to seed 15, where the verifiers disagreed on an owner's earnings. The second one swept machines in the order of their creation, and not of their keys.
+
+## Later: stand-ins outran the secret samples
+
+At 400 ms a unit, a keeper that had drawn a secret sample needed 4 s for its spot sample, and others stood in after 1 s. Those that had drawn none ruled first, and the first keeper's job was cancelled. A tester counted 0.97 secret samples a claim in place of 2, and none at all in 35 light claims, where 17 were due.
+
+Now a spot sample is left to each keeper for as long as the most secret samples that it can have drawn take. A job that has some also runs to its end, so that it shows a bug even if it loses that race. That alone would not do: the claim would pass, and with no finding on the record no other keeper would learn of the bug.

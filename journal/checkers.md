@@ -48,9 +48,9 @@ Checkers were busy all of the time. What they lack of the roofline is their secr
 
 In virtual time each checker adds its whole core, to within 5% (`TestEachCheckerAddsItsWholeCore`). With units of 20 ms and real programs, 60 claims were final after 8.5 s with no checker, 2.9 s with two of 8 cores for each keeper, and 2.0 to 2.2 s with four, of which half died or froze.
 
-## The old known issue
+## The known issue stays
 
-`TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores` wanted 300,000 claims in time on 35 cores, which cannot do the samples. `TestWithHalfSilentKeepersAskForTheCoresWithWhichTheyAreInTime` replaces it. It still finds them 231 s late. It also requires that keepers then ask for more cores, and are in time with those, up to a million claims.
+`TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores` wants 300,000 claims in time on 35 cores, which cannot do the samples: they are 231 s late. `TestWithHalfSilentKeepersAskForTheCoresWithWhichTheyAreInTime` requires that keepers then ask for more cores, and are in time with those, up to a million claims. We first let it replace the other. A second reader objected that it passes by adding cores, so both stand.
 
 The case `k20_half_silent_makes_the_next_epoch_late` **still fails as it stands,** by 22 s: its three keepers share one core with twelve busy loops. With two more lines, which give each keeper a checker on the other cores, it settled 1.0 and 0.9 s before the end of its period.
 

@@ -16,7 +16,7 @@ same verdict. All six copies passed on their first run. It also read each test b
 | [17](bug-17b-earnings-from-before-the-upgrade.md), `upgrade_forgets_unpaid_earnings` | It starts a held epoch with a later hold, which is [now refused](bug-new-later-hold.md). | With `assay release` first, all 68,635 are listed. | `TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce` in `internal/lab/upgrade` holds the list against the statements, on the files of two releases, and then pays it. |
 | [18](bug-18b-short-name-of-two-machines.md), `owner_fund_hits_the_wrong_machine` | It lacks the approval. | With it, the name is refused and neither machine changes. | `TestAShortNameThatFitsTwoMachinesIsRefused` in `cmd/assay` has the same two machines. It wants the refusal, where the case also allows the exact name to win. |
 | [32](bug-32-hung-disk-never-exits.md), `hung_disk_never_exits` | `strace` holds the delayed thread, so the keeper that has exited is never reaped. | With the exit read from `/proc`, the code is 1 after 320 s. | `TestRunnerReturnsAfterFiveMinutesThoughItsSyncStillHangs` in `internal/consensus/replica` has the case's six minutes. `TestAKeeperThatFailsEndsThoughAWriteStillHangs` in `internal/keeper` takes a failure out of the keeper, and `TestARunningKeeperWhoseDiskFailsExitsWith1` in `cmd/assay` out of the process. |
-| [36](bug-36-restart-called-needless-committees.md), `k20_half_silent_makes_the_next_epoch_late` | Three keepers on one busy core cannot run 117 samples of each claim within the period. This is [a limit](limits-that-stay.md). | None. | None is as strict. `TestWithHalfSilentKeepersFinishWithinThePeriodAt200000Claims` in `internal/lab/tournament` pins where the limit lies: 200,000 claims fit. That 300,000 do not was a known issue, until [checkers](checkers.md#the-old-known-issue). |
+| [36](bug-36-restart-called-needless-committees.md), `k20_half_silent_makes_the_next_epoch_late` | Three keepers on one busy core cannot run 117 samples of each claim within the period. This is [a limit](limits-that-stay.md). | None. | None is as strict. `TestWithHalfSilentKeepersFinishWithinThePeriodAt200000Claims` in `internal/lab/tournament` pins where the limit lies: 200,000 claims fit. That 300,000 do not is `TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores`, which [checkers](checkers.md#the-known-issue-stays) remedy. |
 
 **What the comparison found.** The case of bug 32 wants the exit code 1, and no test checked the code of a keeper that halts while it runs. The last test of that row is new, and fails if the code is changed.
 

@@ -134,12 +134,13 @@ func lowest(samples vote.Samples, count int) (some vote.Samples) {
 	return some
 }
 
-// Needed reports whether any of the job's claims still waits for it.
+// Needed reports whether any of the job's claims still waits for it, or it tests the engines.
 func (j *Job) Needed() bool {
 	if j.errand.isOver() {
 		return false
 	}
-	return j.purpose == toTestEngines || slices.ContainsFunc(j.tasks, func(t task) bool { return !j.view.Cover(t.claim, j.planner.config.Keeper).Final })
+	waits := func(t task) bool { return !j.view.Cover(t.claim, j.planner.config.Keeper).Final }
+	return j.purpose == toTestEngines || slices.ContainsFunc(j.tasks, waits) || slices.ContainsFunc(j.tasks, j.hasSecrets)
 }
 
 // Run computes the samples, under no lock, and submits a ruling for each claim. It returns how many.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/support/canon"
@@ -23,6 +24,8 @@ const (
 	// secretsAfterABug is the fewest with each spot sample, once an engine has been outvoted. That costs about as much as all 128 in one engine.
 	secretsAfterABug = 8
 	mostSecrets      = puzzle.Samples / 2
+	// A sample in two engines takes at most about confirmingFactor times as long as in one.
+	confirmingFactor = 10
 )
 
 // Secrets chooses the samples of one class's claims that keepers run in two engines, unknown to their hosts.
@@ -62,6 +65,25 @@ func (s Secrets) Draw(score uint64, bugSeen bool, random *rand.Rand) (drawn vote
 		drawn = drawn.Union(vote.Only(random.IntN(puzzle.Samples)).Within(s.among))
 	}
 	return drawn
+}
+
+// timeForSecrets returns how long a keeper may need for the spot samples among some, with the most secret ones that it can have drawn.
+// Were others to stand in sooner, whoever had drawn none would rule first, and the claim be final before any secret sample was run.
+func (e *epoch) timeForSecrets(view *ledger.View, claim uint32, samples vote.Samples) time.Duration {
+	spots := samples.Within(e.spot).Len()
+	if spots == 0 || e.secrets.among.Empty() {
+		return 0
+	}
+	most := int(min(float64(view.Brief(claim, protocol.FirstRound).Score)/e.secrets.scoreASample+1, mostSecrets))
+	if e.checker.HasSeenBug() {
+		most = max(most, secretsAfterABug)
+	}
+	return min(time.Duration(spots*(1+most*confirmingFactor))*e.sampleTime, e.window/longestWaitDivisor)
+}
+
+// hasSecrets reports whether a task has secret samples. Those test the engines even if its claim is final by then.
+func (j *Job) hasSecrets(t task) bool {
+	return j.purpose == toRule && !j.secretsFor(t, j.view.Brief(t.claim, protocol.FirstRound).Score).Empty()
 }
 
 // secretsFor returns the secret samples that go with a task. A restart draws the same again.

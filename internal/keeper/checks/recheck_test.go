@@ -105,3 +105,36 @@ func TestSecretSamplesAreInProportionToTheScore(t *testing.T) {
 		}
 	}
 }
+
+func TestStandInsLeaveAKeeperTheTimeForItsSecretSamples(t *testing.T) {
+	const unit, oneSecretInTwoEngines = 400 * ms, 9
+	w, _ := onAModule(t, 12, vote.Samples{})
+	w.sampleTime, w.keepers[0].hung = unit, true
+	w.wantFinalBy(longestQuiet + 3*longestWait)
+	stoodIn := false
+	for _, r := range w.ran {
+		if r.samples.Within(vote.Stripe(r.claim, 0, len(w.keepers))).Empty() {
+			continue
+		}
+		stoodIn = true
+		if r.at < unit+oneSecretInTwoEngines*unit {
+			t.Errorf("keeper %d stood in after %v", r.keeper, r.at)
+		}
+	}
+	if !stoodIn {
+		t.Error("no keeper stood in")
+	}
+}
+
+func TestSecretSamplesAreRunThoughTheirClaimIsFinalFirst(t *testing.T) {
+	w, _ := onAModule(t, 6, vote.Samples{})
+	job, _ := w.next(w.keepers[0])
+	w.keepers[0].dead = true
+	w.wantFinalBy(time.Second)
+	if !job.Needed() {
+		t.Error("the job would be cancelled")
+	}
+	if job.epoch.secrets.scoreASample = math.MaxFloat64; job.Needed() {
+		t.Error("without secret samples the job would go on")
+	}
+}

@@ -19,9 +19,13 @@ type overdue struct{ next, later vote.Samples }
 // share returns those of some samples of a claim that are this keeper's to run at once, and those that others have left for too long.
 // Its own are its stripe, and with one more keeper a part of the stripes of those that are down.
 func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cover court.Cover, of vote.Samples, waited time.Duration) (own vote.Samples, left overdue) {
+	turn := takeover
+	if waited >= takeover && cover.Disputed.Empty() {
+		turn += p.epoch.timeForSecrets(view, index, of)
+	}
 	take := func(samples vote.Samples, rank int) {
 		switch {
-		case waited < time.Duration(rank)*takeover:
+		case waited < time.Duration(rank)*turn:
 		case rank == 0:
 			own = own.Union(samples)
 		case rank == 1:
@@ -47,7 +51,7 @@ func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cov
 			take(stripe, 0)
 		case !slices.Contains(live, owner):
 			take(stripe, standIn())
-		case waited >= takeover:
+		case waited >= turn:
 			take(stripe, 1+standIn())
 		}
 	}

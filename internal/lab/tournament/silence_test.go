@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/lab/tournament"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/odds"
 	"kestrelgrid.example/assay/protocol"
@@ -112,6 +113,12 @@ func TestWithHalfSilentKeepersFinishWithinThePeriodAt200000Claims(t *testing.T) 
 	if late := lateWithHalfSilent(t, 200_000, 8); late > 0 {
 		t.Errorf("the epoch is %d ms late", late)
 	}
+}
+
+func TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores(t *testing.T) {
+	t.Parallel()
+	late := lateWithHalfSilent(t, 300_000, 8)
+	knownbug.Want(t, late <= 0, "the epoch is %d ms late, in virtual time", late)
 }
 
 // No rule can spare keepers these samples. So they must ask for more cores before they are late, and be in time with those.
