@@ -93,6 +93,29 @@ adopt() { assay owner add "$(assay approve --operator-key ` + p.Layout.OperatorK
 	p.wantExit("pay", 0, "Sent 200 (payments: 1)")
 }
 
+func TestAHostThatIsAdoptedBetweenAPayoutsFileAndItsDebitIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	p.grant("deposit.key", 10_000_000, pb.Right_RIGHT_DEPOSIT, pb.Right_RIGHT_NAME)
+	p.functions += depositRecipe() + "key() { assay host init --dir host; }\n"
+	p.wantExit(`set -e; deposit a acme $(assay owner init --name acme) 5000000
+		assay credit --operator-key deposit.key --id name --name host $(key) 1
+		assay credit --operator-key bounce.key --id earned --earnings --force $(key) 100000`, 0, "")
+	p.settle()
+	before := p.lastCheckpoint()
+	// This leaves the file of a payout whose debit the record does not have.
+	p.wantExit("touch dies; pay; rm dies", 0, "")
+	p.forgetDebit(1)
+	p.Cluster = keepertest.New(t, keepertest.Options{From: before})
+	p.allow()
+	p.wantExit(`assay owner add "$(assay approve --operator-key `+p.Layout.OperatorKey()+` $(key) acme $(assay host consent acme --dir host))" 0`, 0, "")
+	p.wantExit("pay && pay", 0, "")
+	p.settle()
+	// The bank has one payment, of the earnings less the adoption's fee.
+	p.wantExit(`pay && echo "[$(cut -d, -f3,5 bank.log)]"`, 0, "[99750,sent]")
+	p.wantExit("assay account acme", 0, "balance  5000001 free")
+}
+
 func TestADepositCanBeRepeatedAfterARefounding(t *testing.T) {
 	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
 	p.functions = depositRecipe()

@@ -10,7 +10,7 @@ same verdict. All six copies passed on their first run. It also read each test b
 
 | bug, case | why it fails | the copy | the tests that count in its place |
 | --- | --- | --- | --- |
-| [15](bug-15a-payout-takes-deposits.md), `adoption_in_a_payout_pays_twice` | It adopts a host that has an account, which now [needs an approval](bug-44-stolen-key-adopts-a-host.md). | With `assay approve`, the bank pays 39,025 of 39,220 earned. | `TestTheRecipePaysExactlyOnceInAnyOrderAndAcrossARefounding` in `deploy` adopts between the file and the debit. It wants the bank's sum to equal the earnings, where the case allows less. |
+| [15](bug-15a-payout-takes-deposits.md), `adoption_in_a_payout_pays_twice` | It adopts a host that has an account, which now [needs an approval](bug-44-stolen-key-adopts-a-host.md). | With `assay approve`, the bank pays 39,025 of 39,220 earned. | `TestAHostThatIsAdoptedBetweenAPayoutsFileAndItsDebitIsPaidOnce` in `deploy` adopts between the file and the debit. It wants the bank's sum to equal the earnings, where the case allows less. |
 | [15](bug-15b-payout-across-a-refounding.md), `payout_twice_across_a_refounding` | It follows the old procedure: the debit again with a new receipt file, and the lost rewards as a deposit. That still pays 107,855 for 78,440. The bug's page says why the procedure had to change. | With the first receipt and `credit --earnings`, the bank pays 78,440. | The same test, which also checks the deposits, and `TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt` in `cmd/assay`. |
 | [17](bug-17-earnings-forgotten.md), `adoption_wipes_unpaid_earnings` | It lacks the approval. | With it, all 48,830 are listed. | `TestEarningsOutlastAnAdoptionAndAnyFunding` in `internal/ledger` also adopts with an allowance above the host's funds. It wants the exact sum, where the case allows more. |
 | [17](bug-17b-earnings-from-before-the-upgrade.md), `upgrade_forgets_unpaid_earnings` | It starts a held epoch with a later hold, which is [now refused](bug-new-later-hold.md). | With `assay release` first, all 68,635 are listed. | `TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce` in `internal/lab/upgrade` holds the list against the statements, on the files of two releases, and then pays it. |
