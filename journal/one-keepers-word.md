@@ -20,4 +20,4 @@ If only one keeper answers, the page is its word, and says so.
 
 A caller that asks one server and checks no signature sees only bytes that this server chose. Whatever a sound keeper would have sent about some other history, a faulty one can send. So nothing on the servers' side helps, short of refusing all plain look-ups, which would break every program that follows the manual and still bind only sound keepers.
 
-The cure is on the caller's side, and exists: the Go client and every command ask a second keeper, and [a proof](../docs/verify.md) can be checked with no trust in the server. `TestKnownIssueOneKeeperFalsifiesAPlainLookUp` stays, as the statement of this limit.
+The cure is on the caller's side, and exists: the Go client and every command ask a second keeper, unless a program pins the client to one, and [a proof](../docs/verify.md) can be checked with no trust in the server. `TestKnownIssueOneKeeperFalsifiesAPlainLookUp` stays, as the statement of this limit.

@@ -74,8 +74,9 @@ function millerLoop(pairs: Pair[]): Element {
   return f;
 }
 
-/** Each point must be in its subgroup, and not at infinity. */
+/** Each point must be in its subgroup. One at infinity is refused. */
 export function pairingsCancel(...pairs: Pair[]): boolean {
+  if (pairs.flat().some((point) => point.is0())) return false;
   // Three times the final exponent is (p^6 - 1)(p^2 + 1)((x - 1)^2 (x + p)(x^2 + p^2 - 1) + 3).
   const f = millerLoop(pairs);
   const g = times(toTheP(toTheP(f)), f);

@@ -24,3 +24,8 @@ test("pairings cancel exactly when their exponents do, as the library finds too"
     assert.equal(pairingsCancel([p.g1, p.g2]), false);
   }
 });
+
+test("a point at infinity cancels nothing", () => {
+  assert.equal(pairingsCancel([G1.Point.ZERO, G2.Point.BASE]), false);
+  assert.equal(pairingsCancel([G1.Point.BASE, G2.Point.ZERO]), false);
+});
