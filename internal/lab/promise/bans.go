@@ -128,7 +128,7 @@ func (b *banning) isBanned(key []byte) bool {
 
 // mayKeepOut reports whether a ban may have refused a host's claim for some of the work phase.
 func (b *banning) mayKeepOut(host []byte) bool {
-	had := func(key []byte) bool { return b.before[string(key)].GetBan() != nil || b.givenEarly[string(key)] }
+	had := func(key []byte) bool { return b.stoodUntil(key, b.summary.GetWorkAt()) || b.givenEarly[string(key)] }
 	return had(host) || had(b.after[string(host)].GetOwner())
 }
 

@@ -56,8 +56,8 @@ func checkNextTable(r *run, rec *record, result *Result) {
 			due = 0
 		}
 		switch {
-		case payout.GetLeft() && next > 0:
-			result.broken(rec.Number, "%s left, and still has weight %d", name, next)
+		case (payout.GetLeft() || payout.GetBanned()) && next > 0:
+			result.broken(rec.Number, "%s left or is banned, and still has weight %d", name, next)
 		case convert != nil && weight != convert(h.GetSeat().GetWeight()):
 			result.broken(rec.Number, "the weight %d of %s counts as %d, and not as %d", h.GetSeat().GetWeight(), name, weight, convert(h.GetSeat().GetWeight()))
 		case stays(payout) && next != due:

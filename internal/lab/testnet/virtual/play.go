@@ -28,8 +28,8 @@ import (
 	"kestrelgrid.example/assay/internal/setup"
 )
 
-// longestRun turns a stall into a failure.
-const longestRun = 2 * time.Hour
+// longestRun turns a stall into a failure. A scenario whose units take time gets twice as long.
+const longestRun = time.Hour
 
 // world is one run.
 type world struct {
@@ -62,7 +62,11 @@ func Play(ctx context.Context, s *scenario.Scenario, dir string, progress io.Wri
 	}
 	w.ctx, w.fail = context.WithCancelCause(ctx)
 	defer w.fail(nil)
-	defer time.AfterFunc(longestRun, func() { w.fail(fmt.Errorf("the run has not ended after %v", longestRun)) }).Stop()
+	limit := longestRun
+	if s.UnitTime > 0 {
+		limit *= 2
+	}
+	defer time.AfterFunc(limit, func() { w.fail(fmt.Errorf("the run has not ended after %v", limit)) }).Stop()
 	err := w.play(procedures)
 	err = cmp.Or(context.Cause(w.ctx), err)
 	for _, m := range slices.Concat(w.hosts, w.relays, fault.CheckersOf(w.keepers), w.keepers) {
