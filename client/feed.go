@@ -51,13 +51,14 @@ func (c *Client) FeedFrom(ctx context.Context, epoch, last uint64) iter.Seq2[[]p
 func (c *Client) FeedFromNow(ctx context.Context, last uint64) iter.Seq2[[]proof.Item, error] {
 	return func(yield func([]proof.Item, error) bool) {
 		// The stamp is one keeper's word, and this machine's clock may be wrong. Only both together can make the feed start late.
-		ownNow := time.Now().UnixMilli()
+		began := time.Now()
 		open, err := c.awaitBooks(ctx, 0)
-		now, first := min(open.GetStamp(), ownNow), open.GetEpoch()
+		now, first := min(open.GetStamp(), began.UnixMilli()), open.GetEpoch()
 		// Epochs may have settled while no keeper answered.
+		waitedSince := max(now, open.GetStamp()-time.Since(began).Milliseconds())
 		for ; err == nil && first > 1; first-- {
 			var before *pb.Books
-			if before, err = c.awaitBooks(ctx, first-1); before.GetStamp() <= now {
+			if before, err = c.awaitBooks(ctx, first-1); before.GetStamp() <= waitedSince {
 				break
 			}
 		}

@@ -57,10 +57,11 @@ func TestFollowStartsAtAnEpochWithNoticesAndLeavesTheOldFeedAsItWas(t *testing.T
 		t.Errorf("with no --from, the feed has %+v", old)
 	}
 	expectOn(t, c, followCommand(), 0, `until it is lifted: "<fraud>"`, "--from", "1", "--to", "2")
+	expectOn(t, c, followCommand(), exitBadInput, "has not reached epoch 9", "--from", "9")
+	c.RunPast(c.Leader().GetAppliedAt() + time.Minute.Milliseconds()) // so that epoch 2 has not settled while the command waited
 	for from, refusal := range map[string]string{"0": "--from takes", "soon": "--from takes", "-1": "--from takes", "99999999999999999999": "--from takes", "3": "is after --to", "now": "is settled"} {
 		expectOn(t, c, followCommand(), exitBadInput, refusal, "--from", from, "--to", "2")
 	}
-	expectOn(t, c, followCommand(), exitBadInput, "has not reached epoch 9", "--from", "9")
 }
 
 func TestAFeedFromNowLeavesOutWhatIsPast(t *testing.T) {
