@@ -17,7 +17,7 @@ import (
 const catchUpWait = 2 * time.Second
 
 // Watch answers a request that names no host from the bulletins, and sends nothing. Without them it polls, and the answer then
-// has the host's standing. An answer of revision 0 is one keeper's word of a new challenge: check that, work on it, and ask again.
+// has the host's standing. An answer of revision 0 has one server's word of a new challenge: check that, work on it, and ask again.
 func (s *HostSession) Watch(ctx context.Context, r *pb.WatchRequest) (answer *pb.WatchResponse, err error) {
 	if len(r.GetHost()) > 0 {
 		answer, err = s.look(ctx, r)
@@ -45,7 +45,7 @@ func (s *HostSession) await(ctx context.Context, r *pb.WatchRequest) (*pb.WatchR
 	if b, alive := s.news.await(ctx, time.Until(end), isNews); alive {
 		s.unconfirmed.Store(early != nil)
 		if early != nil {
-			b.News, early.Epoch.Revision = early, 0
+			return withChallenge(s.asWatched(b), early.GetEpoch().GetChallenge(), early.GetCheckpointHash()), ctx.Err()
 		}
 		return s.asWatched(b), ctx.Err()
 	}
@@ -75,16 +75,15 @@ func (s *HostSession) poll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 		if err != nil {
 			return nil, err
 		}
-		if beginsWork(s.known.Load().GetEpoch(), told.GetEpoch()) {
+		known, waited := s.lastConfirmed(), time.Since(start) >= heldFor(r.GetWaitMs())
+		e := known.GetEpoch()
+		if e.GetRevision() >= r.GetAfterRevision() && beginsWork(e, told.GetEpoch()) {
 			s.unconfirmed.Store(true)
-			told = proto.CloneOf(told)
-			told.Epoch.Revision = 0
-			return told, nil
+			return withChallenge(known, told.GetEpoch().GetChallenge(), told.GetCheckpointHash()), nil
 		}
 		// Neither path has had news for the whole wait. Only the last raises need the time anew.
-		known, waited := s.known.Load(), time.Since(start) >= heldFor(r.GetWaitMs())
-		if e := known.GetEpoch(); waited && told.GetEpoch().GetRevision() == e.GetRevision() && known.GetNow() != 0 && e.GetPhase() != pb.Phase_PHASE_WORK {
-			return &pb.WatchResponse{Epoch: e, Hosts: known.GetHosts(), Now: known.GetNow() + time.Since(*s.knownAt.Load()).Milliseconds()}, nil
+		if known != nil && waited && told.GetEpoch().GetRevision() == e.GetRevision() && e.GetPhase() != pb.Phase_PHASE_WORK {
+			return known, nil
 		}
 	}
 	// If the word was false, the keepers hold the request for the rest of its wait.
@@ -92,9 +91,28 @@ func (s *HostSession) poll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 	return s.lookAtAll(ctx, r)
 }
 
-func beginsWork(was, e *pb.Epoch) bool {
-	isNext := e.GetNumber() > was.GetNumber() || protocol.SameAttempt(was, e) && len(was.GetChallenge()) == 0
-	return isNext && e.GetPhase() == pb.Phase_PHASE_WORK && len(e.GetChallenge()) > 0
+// beginsWork reports whether one server's word brings the challenge that a confirmed epoch awaits. Before rules 5 a host cannot check one.
+func beginsWork(confirmed, word *pb.Epoch) bool {
+	awaits := confirmed != nil && len(confirmed.GetChallenge()) == 0 && protocol.RulesOf(confirmed) >= protocol.Version5
+	return awaits && protocol.SameAttempt(confirmed, word) && len(word.GetChallenge()) > 0
+}
+
+// withChallenge returns a confirmed answer as if its work had just begun. Of one server's word
+// it takes only the challenge and what that signs, which the host checks.
+func withChallenge(confirmed *pb.WatchResponse, challenge, checkpointHash []byte) *pb.WatchResponse {
+	e := proto.CloneOf(confirmed.GetEpoch())
+	e.Revision, e.Phase, e.Challenge = 0, pb.Phase_PHASE_WORK, challenge
+	e.WorkAt, e.SealAt = confirmed.GetNow(), confirmed.GetNow()+e.GetParams().GetWorkMs()
+	return &pb.WatchResponse{Epoch: e, Now: confirmed.GetNow(), Hosts: confirmed.GetHosts(), CheckpointHash: checkpointHash}
+}
+
+// lastConfirmed returns the last answer that two keepers have given, with the time now. It is nil if that had no time.
+func (s *HostSession) lastConfirmed() *pb.WatchResponse {
+	known := s.known.Load()
+	if known.GetNow() == 0 {
+		return nil
+	}
+	return &pb.WatchResponse{Epoch: known.GetEpoch(), Hosts: known.GetHosts(), Now: known.GetNow() + time.Since(*s.knownAt.Load()).Milliseconds()}
 }
 
 // look has two keepers give the host's standing, and takes the rest from a bulletin that fits it.
