@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/wire/frames"
-	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -47,12 +46,9 @@ func (s *HostSession) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.
 	if slices.Contains(connections, nil) || s.namesKeeper() {
 		return s.Client.PostNote(ctx, r)
 	}
-	failure := connections[0].Tell(api.NodeServicePostNoteProcedure, r)
-	if failure == nil {
-		time.Sleep(schedule.SpareNoteDelay(s.signed.hosts()))
-	}
-	for _, spare := range connections[1:] {
-		failure = cmp.Or(failure, spare.Tell(api.NodeServicePostNoteProcedure, r))
+	var failure error
+	for _, framed := range connections {
+		failure = cmp.Or(failure, framed.Tell(api.NodeServicePostNoteProcedure, r))
 	}
 	if failure != nil {
 		return s.Client.PostNote(ctx, r)

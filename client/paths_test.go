@@ -79,24 +79,6 @@ func TestANoteGoesOnceByEachPathAndWaitsForNoneThatHangs(t *testing.T) {
 	}
 }
 
-func TestACrowdsNotesGoByTheirHomesFirst(t *testing.T) {
-	const hosts = 24_000
-	virtual(t, func(t *testing.T) {
-		c, relays := hostOfRelays(t, hosts)
-		if !relays[0].speaksFrames() {
-			return // hosts' programs do
-		}
-		notes := func(m *mock) *atomic.Int32 { return &m.notes }
-		go func() { _, _ = (&HostSession{Client: c}).PostNote(t.Context(), new(pb.PostNoteRequest)) }()
-		time.Sleep(schedule.SpareNoteDelay(hosts) - time.Millisecond)
-		first, atHome := total(relays, notes), relays[0].notes.Load()
-		time.Sleep(2 * time.Millisecond)
-		if all := total(relays, notes); first != 1 || atHome != 1 || all != 2 {
-			t.Errorf("first came %d copies, %d of them to the home, and then %d", first, atHome, all)
-		}
-	})
-}
-
 // followNews keeps a client's streams open for some time.
 func followNews(t *testing.T, c *Client, length time.Duration) {
 	ctx, cancel := context.WithTimeout(t.Context(), length)

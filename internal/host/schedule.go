@@ -20,6 +20,8 @@ const (
 	queueFactor = 3
 	// slowestPostMs is the most that one post adds to a queue.
 	slowestPostMs = 1
+	// calmLog is how long a log that is not busy takes over a post, among sites 80 ms apart.
+	calmLog = 200 * time.Millisecond
 	// quarters divide the work phase.
 	quarters = 4
 	// The early posts come after these percentages of the work phase. A host that a flood then shuts
@@ -79,9 +81,11 @@ type postPlan struct {
 func (p postPlan) margins() (safeMs, closingMs int64) {
 	aloneMs := p.aloneMs()
 	safeMs = min(p.spareMs()+queueFactor*(aloneMs+p.queuedMs(p.toAnswer)), p.epoch.GetParams().GetWorkMs()/quarters)
-	closingMs = NoteMargin(millis(aloneMs)).Milliseconds()
-	if !p.notes {
-		closingMs = p.closingPostMs(ClosingMargin(millis(aloneMs)).Milliseconds(), safeMs)
+	closingMs = ClosingMargin(millis(aloneMs)).Milliseconds()
+	if p.notes {
+		closingMs = ClosingMargin(p.building + p.noteTime()).Milliseconds()
+	} else {
+		closingMs = p.closingPostMs(closingMs, safeMs)
 	}
 	// After posts that slow, the safe one must first measure again.
 	if closingMs+aloneMs >= safeMs {
@@ -90,9 +94,12 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 	return safeMs, closingMs
 }
 
-// NoteMargin returns how long before the seal a host sends its last note, if its quickest post took so long.
-// A post's time covers a note's way and the lag of the host's clock, and has the log's time to spare.
-func NoteMargin(post time.Duration) time.Duration { return millis(closingSlackMs) + post }
+// noteTime returns the part of a post's time that a note allows for. A note does not wait for the log, so a busy one adds nothing.
+// When a keeper had a post is that keeper's word, so it can take off only a third, which the margin's half makes up for.
+func (p postPlan) noteTime() time.Duration {
+	whole := p.toAnswer.quickest
+	return max(min(whole, p.toKeeper.quickest+calmLog), whole-whole/3)
+}
 
 func (p postPlan) spareMs() int64 {
 	return max(p.epoch.GetParams().GetWorkMs()/safeParts, leastSpareMs)

@@ -157,16 +157,16 @@ func TestNotesKeepTheLeastMarginHoweverLongTheKeepersQueue(t *testing.T) {
 		first, _ := plan.next(e.GetSealAt() - safeMs)
 		last, _ := plan.next(first)
 		after, _ := plan.next(last)
-		if !plan.closes(first) || first >= last || e.GetSealAt()-last != NoteMargin(quickest).Milliseconds() || after <= e.GetSealAt() {
+		if !plan.closes(first) || first >= last || e.GetSealAt()-last != ClosingMargin(quickest).Milliseconds() || after <= e.GetSealAt() {
 			t.Errorf("with a queue of %v, the safe post is followed by raises at %d, %d and %d", queue, first, last, after)
 		}
 	}
 }
 
-func TestNoKeepersWordMovesANotesMargin(t *testing.T) {
+func TestABusyLogWidensNoNotesMarginAndALiarNarrowsItLittle(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct{ toKeeper, toAnswer, want time.Duration }{
-		{280 * ms, 300 * ms, 400 * ms}, {200 * ms, 400 * ms, 500 * ms}, {200 * ms, 550 * ms, 650 * ms}, {1, 900 * ms, 1000 * ms},
+		{200 * ms, 300 * ms, 550 * ms}, {200 * ms, 400 * ms, 700 * ms}, {200 * ms, 550 * ms, 700 * ms}, {1, 900 * ms, 1000 * ms},
 	} {
 		times := postTimes{toKeeper: leastTimes{quickest: c.toKeeper}, toAnswer: leastTimes{quickest: c.toAnswer}}
 		if _, got := (postPlan{epoch: &pb.Epoch{Params: protocol.DefaultParams()}, postTimes: times, notes: true}).margins(); millis(got) != c.want {

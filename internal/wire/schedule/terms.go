@@ -71,13 +71,6 @@ type Terms struct {
 // AllDials returns the time over which hosts spread the handshakes that can wait.
 func AllDials(hosts int) time.Duration { return time.Duration(hosts) * queueAHost }
 
-// SpareNoteDelay returns how long after its first copy a host sends a note by its other paths. Servers then read all hosts' first copies
-// before any second, which as a rule adds nothing. It takes at most half of the time that a note's margin has for the error of a clock.
-func SpareNoteDelay(hosts int) time.Duration {
-	const delayAHost, longest = 2 * time.Microsecond, 50 * time.Millisecond
-	return min(time.Duration(hosts)*delayAHost, longest)
-}
-
 // crowdQuiet returns how much longer than usual its crowd may keep a server silent.
 func (t *Terms) crowdQuiet() time.Duration {
 	return min(time.Duration(t.Hosts/t.Servers)*quietAHost, LongestQuiet)

@@ -135,13 +135,9 @@ func (s settled) calmPace(role *history.Role, quickest time.Duration) uint64 {
 	if quickest > 0 {
 		post = min(post, quickest)
 	}
-	margin := host.ClosingMargin(post)
-	if protocol.RulesOf(s.summary) >= protocol.Version7 {
-		margin = host.NoteMargin(post)
-	}
 	work := time.Duration(s.summary.GetParams().GetWorkMs()) * time.Millisecond
 	// The host's clock is behind by the time that a reading takes to reach it.
-	margin -= time.Duration(steady.GetHostDelayUs())*time.Microsecond
+	margin := host.ClosingMargin(post) - time.Duration(steady.GetHostDelayUs())*time.Microsecond
 	worked := max(work-hearing-margin, 0)
 	return protocol.MulDiv(score, uint64(worked), uint64(work))
 }

@@ -98,9 +98,9 @@ func TestWhatTheScenarioTakesFromAHostIsNoLoss(t *testing.T) {
 }
 
 func TestSteadyWorkIsOwedAllButTheTimeThatCalmPostsTake(t *testing.T) {
-	// The challenge takes 245 ms, of which 125 come out of the 10 s. The last note leaves 100 ms, and a post of at most 410 ms,
+	// The challenge takes 245 ms, of which 125 come out of the 10 s. The closing post leaves 100 ms, and one and a half posts of at most 410 ms,
 	// by a clock that is 100 ms behind.
-	for postMs, score := range map[int64]int64{300: 957, 410: 946, 5000: 946} {
+	for postMs, score := range map[int64]int64{300: 942, 410: 926, 5000: 926} {
 		h, _ := calmHistory(t)
 		h.Roles[victim].Steady = &history.SteadyWork{HostDelayUs: 100_000, KeeperDelayUs: 40_000}
 		for _, claim := range h.Epochs[1].Claims {
@@ -111,9 +111,9 @@ func TestSteadyWorkIsOwedAllButTheTimeThatCalmPostsTake(t *testing.T) {
 }
 
 func TestASteadyHostsLossIsSplitByWhenItBeganAndWhichPostCounted(t *testing.T) {
-	// With no delays a calm host hears after 25 ms and leaves 150 ms, so it scores 982. This one hears 500 ms late, and posts 2 s early.
+	// With no delays a calm host hears after 25 ms and leaves 175 ms, so it scores 980. This one hears 500 ms late, and posts 2 s early.
 	const sealed, sentAtMs = 747, 7995
-	for raised, want := range map[uint64]Causes{sealed: {Challenge: 500, Margin: 1850}, 930: {Challenge: 500, LostRaise: 1850}} {
+	for raised, want := range map[uint64]Causes{sealed: {Challenge: 500, Margin: 1830}, 930: {Challenge: 500, LostRaise: 1830}} {
 		h, payouts := calmHistory(t)
 		h.Roles[victim].Steady, payouts[victim].Pace = new(history.SteadyWork), sealed
 		setRewards(payouts)
