@@ -79,6 +79,25 @@ func TestANoteGoesOnceByEachPathAndWaitsForNoneThatHangs(t *testing.T) {
 	}
 }
 
+// The relay holds each claim for just under the time after which a copy would leave.
+func TestASlowHomeSlowsNoTwoClaimsInARow(t *testing.T) {
+	const held = 4 * time.Second
+	virtual(t, func(t *testing.T) {
+		c, relays := newRelaysOfACrowd(t)
+		session := c.ForHost(t.Context(), relays[0].signer)
+		time.Sleep(time.Second)
+		sealIn(c, time.Minute, 24_000)
+		relays[0].onClaim = answerAfter(held)
+		for _, want := range []time.Duration{held, 0} {
+			start := time.Now()
+			must[*pb.PostClaimResponse](t)(session.PostClaim(t.Context(), new(pb.PostClaimRequest)))
+			if took := time.Since(start); took != want {
+				t.Errorf("a claim took %v, not %v", took, want)
+			}
+		}
+	})
+}
+
 // followNews keeps a client's streams open for some time.
 func followNews(t *testing.T, c *Client, length time.Duration) {
 	ctx, cancel := context.WithTimeout(t.Context(), length)

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -29,7 +30,8 @@ type HostSession struct {
 	known   atomic.Pointer[pb.WatchResponse]
 	knownAt atomic.Pointer[time.Time]
 	// unconfirmed is set while the host has had one keeper's word of a later challenge.
-	unconfirmed atomic.Bool
+	unconfirmed  atomic.Bool
+	claimWasSlow atomic.Bool
 	// briefedBy gave the last briefs. If it is also doubted, the next come from another keeper.
 	briefedBy, doubted atomic.Uint64
 }
@@ -51,8 +53,19 @@ type acknowledged interface{ GetAcknowledgement() *pb.Acknowledgement }
 func isAcknowledged[T acknowledged](answer T) bool { return answer.GetAcknowledgement() != nil }
 
 // PostClaim returns the first answer. If that has no acknowledgement, the claim is soon repeated at another keeper.
+//
+// A host times its notes by its quickest post. So after one that took much longer than a reading of the clocks, the next goes by all paths.
 func (s *HostSession) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
-	return postOrRepeat(ctx, s, asking((*Client).PostClaim, r), asking((*Client).PostClaim, &pb.PostClaimRequest{Claim: r.GetClaim()}))
+	post, races, start := asking((*Client).PostClaim, r), s.claimWasSlow.Load() && !r.GetClosing(), time.Now()
+	if races {
+		post = func(ctx context.Context, c *Client) (*pb.PostClaimResponse, error) {
+			return byAllPaths(ctx, c, asking((*Client).PostClaim, r))
+		}
+	}
+	answer, err := postOrRepeat(ctx, s, post, asking((*Client).PostClaim, &pb.PostClaimRequest{Claim: r.GetClaim()}))
+	news, alive := s.news.latest()
+	s.claimWasSlow.Store(alive && !races && time.Since(start) > news.Within+schedule.LeastDelay)
+	return answer, err
 }
 
 // PostOpening is as PostClaim.
