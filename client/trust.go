@@ -45,6 +45,7 @@ var words = map[string]word{
 	"GetAccount":  twoIfReachableOrWary,
 	"GetAccounts": twoIfReachableOrWary,
 	"GetHost":     twoIfReachableOrWary,
+	"SumLines":    twoIfReachableOrWary,
 
 	"GetVerdict":    twoIfReachable,
 	"GetCommittee":  twoIfReachable,

@@ -175,7 +175,7 @@ func (r refusals) inWork() *pb.Claim {
 		r.member.Opening(e), new(pb.GetBriefsRequest),
 		&pb.PostBallotRequest{Ballot: r.member.Signer.Ballot(early)})
 	r.expect("TOO_EARLY", &pb.StreamFactsRequest{Cursor: farAhead}, &pb.ExportRequest{Epoch: 1}, new(pb.ExportRequest))
-	r.expect("TOO_EARLY", &pb.ProveWeightRequest{Host: name}, new(pb.ListWeightsRequest))
+	r.expect("TOO_EARLY", &pb.ProveWeightRequest{Host: name}, new(pb.ListWeightsRequest), &pb.SumLinesRequest{FirstEpoch: 1, LastEpoch: 1})
 	r.check(refusalCase{"results.csv", "TOO_EARLY"}, r.send(http.MethodGet, "/v1/epochs/1/results.csv", "", nil))
 	return claim
 }
@@ -234,7 +234,7 @@ func (r refusals) afterSettlement(claim *pb.Claim, opening *pb.Opening, ballot *
 	r.c.RunTo(4, pb.Phase_PHASE_WORK)
 	r.expect("TOO_LATE", r.inEpoch(1, claim, opening, ballot)...)
 	r.expect("TOO_LATE", &pb.ListAccountsRequest{PageToken: fmt.Sprintf("%x-1-1", r.member.Public())})
-	r.expect("MALFORMED", &pb.ListWeightsRequest{Index: 1})
+	r.expect("MALFORMED", &pb.ListWeightsRequest{Index: 1}, &pb.SumLinesRequest{FirstEpoch: 1, LastEpoch: farAhead})
 	r.expect("NOT_FOUND", &pb.ProveWeightRequest{Host: r.stranger.Name})
 	export := &pb.ExportRequest{Epoch: 1}
 	r.c.Until("the first openings are pruned", func() bool { return r.call(connectJSON, export).failure().Code != "" })

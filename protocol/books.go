@@ -8,6 +8,9 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+// MaxSummedEpochs bounds the epochs that one SumLines call covers.
+const MaxSummedEpochs = 16
+
 // MaxFigures bounds the epochs that one ListFigures call names.
 const MaxFigures = 500
 

@@ -21,7 +21,7 @@ import (
 // A year of whole indexes would take about 10 GB. Every epoch gets its summary and
 // all its verdicts, and these get their hosts, names and seats as well.
 const (
-	wholeNewest = 1000
+	wholeNewest = monthEpochs
 	wholeEvery  = 8
 )
 

@@ -27,6 +27,7 @@ var (
 	yearHosts = pflag.Uint64("year-hosts", 4000, "the hosts in that year")
 	inBucket  = pflag.Bool("bucket", false, "keep all but the last day of that year in a store 30 ms away")
 	keep      = pflag.Bool("keep", false, "keep the files")
+	month     = pflag.Bool("month", false, "time only the books of a month of --year-hosts, also with --bucket")
 	books     = pflag.Bool("books", false, "time only the feed and the books, and with five keepers")
 	weights   = pflag.Bool("weights", false, "time only the proofs of weights, also from a store 30 ms away")
 
@@ -44,6 +45,10 @@ func main() {
 	results := new(table)
 	defer func() { expect(len(results.failed) == 0, results.failed) }()
 	defer results.print()
+	if *month {
+		timeMonth(dir, results)
+		return
+	}
 	if *year {
 		timeYear(dir, results)
 		return

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/internal/record/period"
 	"kestrelgrid.example/assay/internal/record/results"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -27,17 +28,30 @@ func booksCommand() *cobra.Command {
 		Use:   "books",
 		Short: "Show all that has been credited, debited, rewarded, charged and burnt, and what the market owes",
 		Long: `Show the network's totals, as two keepers give them. What is held is the sum of all accounts, free, bonded and staked,
-and so all that the market owes. The funds that the network was founded with count as credited.`,
-		Example: "  assay books --from 1441 --to 2880 --json",
+and so all that the market owes. The funds that the network was founded with count as credited.
+
+With --month or --csv it shows each account: its earnings and deposit before and after, and the movements by kind.
+That covers settled epochs only, and the founding funds are opening figures.`,
+		Example: "  assay books --from 1441 --to 2880 --json\n  assay books --month 2027-01 --zone Europe/Oslo --csv > january.csv",
 		Args:    cobra.NoArgs,
 	}
-	network, asJSON, span := networkFlag(cmd), jsonFlag(cmd), spanFlags(cmd)
+	network, format, span := networkFlag(cmd), listFlags(cmd), spanFlags(cmd)
+	ended := cmd.Flags().String("from-backup", "", "show each account of a network that has ended, from the backup at this `place`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *ended != "" {
+			return printBackupsAccounts(cmd, *ended, span, format)
+		}
 		c, err := network.connect()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
+		if span.month != "" || *format.asCSV {
+			return printAccountBooks(cmd, period.Keepers{Client: c}, span, format)
+		}
+		if err := span.resolve(cmd, c); err != nil {
+			return err
+		}
 		books, err := c.Books(cmd.Context(), span.last)
 		if err != nil {
 			return err
@@ -52,7 +66,7 @@ and so all that the market owes. The funds that the network was founded with cou
 			}
 		}
 		b := results.NewBooks(books, earlier.GetTotals())
-		if *asJSON {
+		if *format.asJSON {
 			return printJSON(cmd, b)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), booksFormat, max(span.first, 1), b.Epoch, b.Time,

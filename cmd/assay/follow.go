@@ -78,7 +78,7 @@ func chooseFeed(ctx context.Context, c *client.Client, cursor, from string, last
 	case from == "now":
 		return c.FeedFromNow(ctx, last), nil
 	}
-	span := epochSpan{first, last}
+	span := epochSpan{first: first, last: last}
 	return c.FeedFrom(ctx, first, last), span.check()
 }
 

@@ -12,24 +12,6 @@ import (
 	"kestrelgrid.example/assay/internal/record/results"
 )
 
-// epochSpan is the value of a command's --from and --to flags. Either may be 0.
-type epochSpan struct{ first, last uint64 }
-
-func spanFlags(cmd *cobra.Command) *epochSpan {
-	s := new(epochSpan)
-	cmd.Flags().Uint64Var(&s.first, "from", 0, "leave out epochs before this `epoch`")
-	cmd.Flags().Uint64Var(&s.last, "to", 0, "leave out epochs after this `epoch`")
-	cmd.PreRunE = func(*cobra.Command, []string) error { return s.check() }
-	return s
-}
-
-func (s *epochSpan) check() error {
-	if s.last > 0 && s.first > s.last {
-		return fmt.Errorf("--from %d is after --to %d", s.first, s.last)
-	}
-	return nil
-}
-
 // listFormat is the value of a command's --json and --csv flags.
 type listFormat struct{ asJSON, asCSV *bool }
 

@@ -28,6 +28,9 @@ With --json each comes whole, but for its transfers, modules and long lists. ass
 			return err
 		}
 		defer c.Close()
+		if err := span.resolve(cmd, c); err != nil {
+			return err
+		}
 		orders := c.Orders(cmd.Context(), span.first, span.last)
 		flatten := func(s *pb.OrderSummary) results.Order { return results.NewOrder(c.Network(), s) }
 		if *format.asJSON {

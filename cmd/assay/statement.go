@@ -27,7 +27,7 @@ func statementCommand() *cobra.Command {
 		Short: "List every change to a host's funds, or prove some of them",
 		Long: `List every credit, debit, fee, reward and burn of a host, by name or key, oldest first and through
 the open epoch. Each line's total is all that the host then holds: free, bonded and staked.`,
-		Example: "  assay statement alice --csv > alice.csv\n  assay statement alice --order payout-17 --proof > proof.json",
+		Example: "  assay statement alice --month 2027-01 --csv > alice.csv\n  assay statement alice --order payout-17 --proof > proof.json",
 		Args:    cobra.ExactArgs(1),
 	}
 	network, asJSON, flags := networkFlag(cmd), jsonFlag(cmd), cmd.Flags()
@@ -40,12 +40,16 @@ the open epoch. Each line's total is all that the host then holds: free, bonded 
 	cmd.MarkFlagsMutuallyExclusive("json", "csv", "proof")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "from")
 	cmd.MarkFlagsMutuallyExclusive("epoch", "to")
+	cmd.MarkFlagsMutuallyExclusive("epoch", "month")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := network.connectToShow(client.Options{})
 		if err != nil {
 			return err
 		}
 		defer c.Close()
+		if err := span.resolve(cmd, c); err != nil {
+			return err
+		}
 		lines := c.Statement(cmd.Context(), args[0], cmp.Or(*epoch, span.first), cmp.Or(*epoch, span.last))
 		lines = keepLines(lines, func(l *pb.Line) bool { return *order == "" || operator.IsPartOf(l.GetOrder(), *order) })
 		if flags.Changed("skip") {

@@ -47,6 +47,7 @@ func (s *Service) lookUpsByProcedure() map[string]lookUpFunc {
 		api.RecordServiceListStatementProcedure:  decoding(record.ListStatement),
 		api.RecordServiceListHistoryProcedure:    decoding(record.ListHistory),
 		api.RecordServiceListFiguresProcedure:    decoding(record.ListFigures),
+		api.RecordServiceSumLinesProcedure:       decoding(record.SumLines),
 		api.RecordServiceListOrdersProcedure:     decoding(record.ListOrders),
 		api.RecordServiceStreamFactsProcedure:    decoding(s.NextFacts),
 		api.ProofServiceGetProofProcedure:        decoding(proofs.GetProof),

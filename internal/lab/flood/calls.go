@@ -98,6 +98,7 @@ func costlyRequests(open *pb.Epoch, account *pb.Account) []proto.Message {
 		&pb.ProveLinesRequest{Epoch: settled, Host: key, Lines: []uint32{0}},
 		&pb.ListAccountsRequest{PageSize: largestPage},
 		&pb.ListFiguresRequest{Epochs: slices.Repeat([]uint64{settled}, protocol.MaxFigures)},
+		&pb.SumLinesRequest{FirstEpoch: 1, LastEpoch: min(settled, protocol.MaxSummedEpochs)},
 		&pb.ListOrdersRequest{PageSize: largestPage},
 		&pb.GetFeedRequest{From: &pb.FeedPlace{Epoch: 1}},
 		&pb.ProveWeightRequest{Epoch: settled, Host: name},

@@ -141,6 +141,9 @@ func writeCSV[Item, Flat any](w io.Writer, items iter.Seq2[Item, error], flatten
 func cell(value reflect.Value) string {
 	switch value.Kind() {
 	case reflect.String:
+		if value.Type() == reflect.TypeFor[json.Number]() {
+			return value.String()
+		}
 		return formula.Escape(value.String())
 	case reflect.Int64:
 		return strconv.FormatInt(value.Int(), 10)

@@ -136,6 +136,11 @@ func (c Caller) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*pb.
 	return call[pb.ListFiguresResponse](ctx, c, api.RecordServiceListFiguresProcedure, r)
 }
 
+// SumLines is part of RecordService.
+func (c Caller) SumLines(ctx context.Context, r *pb.SumLinesRequest) (*pb.SumLinesResponse, error) {
+	return call[pb.SumLinesResponse](ctx, c, api.RecordServiceSumLinesProcedure, r)
+}
+
 // ListOrders is part of RecordService.
 func (c Caller) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error) {
 	return call[pb.ListOrdersResponse](ctx, c, api.RecordServiceListOrdersProcedure, r)

@@ -83,6 +83,7 @@ var rules = map[string]rule{
 	api.RecordServiceListStatementProcedure:  page,
 	api.RecordServiceListHistoryProcedure:    page,
 	api.RecordServiceListFiguresProcedure:    page,
+	api.RecordServiceSumLinesProcedure:       page,
 	api.RecordServiceListOrdersProcedure:     page,
 	api.RecordServiceStreamFactsProcedure:    page,
 	api.ProofServiceGetProofProcedure:        lookUp,

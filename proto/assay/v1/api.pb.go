@@ -3362,6 +3362,129 @@ func (x *ListFiguresResponse) GetAsOf() *AsOf {
 	return nil
 }
 
+type SumLinesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 16 epochs, both ends included.
+	FirstEpoch uint64 `protobuf:"varint,1,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	LastEpoch  uint64 `protobuf:"varint,2,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// At most 4,096, which is the default.
+	PageSize      uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SumLinesRequest) Reset() {
+	*x = SumLinesRequest{}
+	mi := &file_assay_v1_api_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumLinesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumLinesRequest) ProtoMessage() {}
+
+func (x *SumLinesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumLinesRequest.ProtoReflect.Descriptor instead.
+func (*SumLinesRequest) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *SumLinesRequest) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *SumLinesRequest) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
+func (x *SumLinesRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *SumLinesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type SumLinesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A page may be short, or empty, and still have a next one.
+	Accounts      []*LineSums `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	NextPageToken string      `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SumLinesResponse) Reset() {
+	*x = SumLinesResponse{}
+	mi := &file_assay_v1_api_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SumLinesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SumLinesResponse) ProtoMessage() {}
+
+func (x *SumLinesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_api_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SumLinesResponse.ProtoReflect.Descriptor instead.
+func (*SumLinesResponse) Descriptor() ([]byte, []int) {
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *SumLinesResponse) GetAccounts() []*LineSums {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *SumLinesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type ListOrdersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leaves out earlier epochs.
@@ -3377,7 +3500,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[52]
+	mi := &file_assay_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3512,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[52]
+	mi := &file_assay_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3525,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListOrdersRequest) GetFirstEpoch() uint64 {
@@ -3452,7 +3575,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[53]
+	mi := &file_assay_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3587,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[53]
+	mi := &file_assay_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3600,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*OrderSummary {
@@ -3513,7 +3636,7 @@ type StreamFactsRequest struct {
 
 func (x *StreamFactsRequest) Reset() {
 	*x = StreamFactsRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[54]
+	mi := &file_assay_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3648,7 @@ func (x *StreamFactsRequest) String() string {
 func (*StreamFactsRequest) ProtoMessage() {}
 
 func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[54]
+	mi := &file_assay_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3661,7 @@ func (x *StreamFactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsRequest.ProtoReflect.Descriptor instead.
 func (*StreamFactsRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StreamFactsRequest) GetCursor() uint64 {
@@ -3564,7 +3687,7 @@ type StreamFactsResponse struct {
 
 func (x *StreamFactsResponse) Reset() {
 	*x = StreamFactsResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[55]
+	mi := &file_assay_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3576,7 +3699,7 @@ func (x *StreamFactsResponse) String() string {
 func (*StreamFactsResponse) ProtoMessage() {}
 
 func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[55]
+	mi := &file_assay_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3589,7 +3712,7 @@ func (x *StreamFactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamFactsResponse.ProtoReflect.Descriptor instead.
 func (*StreamFactsResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StreamFactsResponse) GetFacts() []*Fact {
@@ -3619,7 +3742,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_assay_v1_api_proto_msgTypes[56]
+	mi := &file_assay_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3754,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[56]
+	mi := &file_assay_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3767,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ExportRequest) GetEpoch() uint64 {
@@ -3702,7 +3825,7 @@ type ExportPiece struct {
 
 func (x *ExportPiece) Reset() {
 	*x = ExportPiece{}
-	mi := &file_assay_v1_api_proto_msgTypes[57]
+	mi := &file_assay_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3837,7 @@ func (x *ExportPiece) String() string {
 func (*ExportPiece) ProtoMessage() {}
 
 func (x *ExportPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[57]
+	mi := &file_assay_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3850,7 @@ func (x *ExportPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPiece.ProtoReflect.Descriptor instead.
 func (*ExportPiece) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ExportPiece) GetData() []byte {
@@ -3757,7 +3880,7 @@ type CheckpointPart struct {
 
 func (x *CheckpointPart) Reset() {
 	*x = CheckpointPart{}
-	mi := &file_assay_v1_api_proto_msgTypes[58]
+	mi := &file_assay_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3892,7 @@ func (x *CheckpointPart) String() string {
 func (*CheckpointPart) ProtoMessage() {}
 
 func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[58]
+	mi := &file_assay_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3905,7 @@ func (x *CheckpointPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPart.ProtoReflect.Descriptor instead.
 func (*CheckpointPart) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CheckpointPart) GetAccounts() []*Account {
@@ -3835,7 +3958,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_assay_v1_api_proto_msgTypes[59]
+	mi := &file_assay_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +3970,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[59]
+	mi := &file_assay_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +3983,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_assay_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_assay_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ExportResponse) GetItem() isExportResponse_Item {
@@ -4026,7 +4149,7 @@ type NetworkStatus_Report struct {
 
 func (x *NetworkStatus_Report) Reset() {
 	*x = NetworkStatus_Report{}
-	mi := &file_assay_v1_api_proto_msgTypes[60]
+	mi := &file_assay_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4161,7 @@ func (x *NetworkStatus_Report) String() string {
 func (*NetworkStatus_Report) ProtoMessage() {}
 
 func (x *NetworkStatus_Report) ProtoReflect() protoreflect.Message {
-	mi := &file_assay_v1_api_proto_msgTypes[60]
+	mi := &file_assay_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4460,18 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"i\n" +
 	"\x13ListFiguresResponse\x12+\n" +
 	"\afigures\x18\x01 \x03(\v2\x11.assay.v1.FiguresR\afigures\x12%\n" +
-	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\xb6\x01\n" +
+	"\x05as_of\x18\xc4\xd5\x03 \x01(\v2\x0e.assay.v1.AsOfR\x04asOf\"\x8d\x01\n" +
+	"\x0fSumLinesRequest\x12\x1f\n" +
+	"\vfirst_epoch\x18\x01 \x01(\x04R\n" +
+	"firstEpoch\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x02 \x01(\x04R\tlastEpoch\x12\x1b\n" +
+	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"j\n" +
+	"\x10SumLinesResponse\x12.\n" +
+	"\baccounts\x18\x01 \x03(\v2\x12.assay.v1.LineSumsR\baccounts\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb6\x01\n" +
 	"\x11ListOrdersRequest\x12\x1f\n" +
 	"\vfirst_epoch\x18\x01 \x01(\x04R\n" +
 	"firstEpoch\x12\x1d\n" +
@@ -4395,7 +4529,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x0fPostInstruction\x12 .assay.v1.PostInstructionRequest\x1a!.assay.v1.PostInstructionResponse\x12P\n" +
 	"\rPostEnrolment\x12\x1e.assay.v1.PostEnrolmentRequest\x1a\x1f.assay.v1.PostEnrolmentResponse\x12D\n" +
 	"\tGetBriefs\x12\x1a.assay.v1.GetBriefsRequest\x1a\x1b.assay.v1.GetBriefsResponse\x12J\n" +
-	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\x92\t\n" +
+	"\vGetProgress\x12\x1c.assay.v1.GetProgressRequest\x1a\x1d.assay.v1.GetProgressResponse2\xda\t\n" +
 	"\rRecordService\x12I\n" +
 	"\tGetStatus\x12\x1a.assay.v1.GetStatusRequest\x1a\x1b.assay.v1.GetStatusResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\bGetEpoch\x12\x19.assay.v1.GetEpochRequest\x1a\x1a.assay.v1.GetEpochResponse\"\x03\x90\x02\x01\x12L\n" +
@@ -4410,7 +4544,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\vListHistory\x12\x1c.assay.v1.ListHistoryRequest\x1a\x1d.assay.v1.ListHistoryResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\tGetModule\x12\x1a.assay.v1.GetModuleRequest\x1a\x1b.assay.v1.GetModuleResponse\"\x03\x90\x02\x01\x12U\n" +
 	"\rListStatement\x12\x1e.assay.v1.ListStatementRequest\x1a\x1f.assay.v1.ListStatementResponse\"\x03\x90\x02\x01\x12O\n" +
-	"\vListFigures\x12\x1c.assay.v1.ListFiguresRequest\x1a\x1d.assay.v1.ListFiguresResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\vListFigures\x12\x1c.assay.v1.ListFiguresRequest\x1a\x1d.assay.v1.ListFiguresResponse\"\x03\x90\x02\x01\x12F\n" +
+	"\bSumLines\x12\x19.assay.v1.SumLinesRequest\x1a\x1a.assay.v1.SumLinesResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
 	"ListOrders\x12\x1b.assay.v1.ListOrdersRequest\x1a\x1c.assay.v1.ListOrdersResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\vStreamFacts\x12\x1c.assay.v1.StreamFactsRequest\x1a\x1d.assay.v1.StreamFactsResponse0\x01\x12=\n" +
@@ -4430,7 +4565,7 @@ func file_assay_v1_api_proto_rawDescGZIP() []byte {
 	return file_assay_v1_api_proto_rawDescData
 }
 
-var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_assay_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_assay_v1_api_proto_goTypes = []any{
 	(*WatchRequest)(nil),            // 0: assay.v1.WatchRequest
 	(*Standing)(nil),                // 1: assay.v1.Standing
@@ -4484,191 +4619,197 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*ListStatementResponse)(nil),   // 49: assay.v1.ListStatementResponse
 	(*ListFiguresRequest)(nil),      // 50: assay.v1.ListFiguresRequest
 	(*ListFiguresResponse)(nil),     // 51: assay.v1.ListFiguresResponse
-	(*ListOrdersRequest)(nil),       // 52: assay.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),      // 53: assay.v1.ListOrdersResponse
-	(*StreamFactsRequest)(nil),      // 54: assay.v1.StreamFactsRequest
-	(*StreamFactsResponse)(nil),     // 55: assay.v1.StreamFactsResponse
-	(*ExportRequest)(nil),           // 56: assay.v1.ExportRequest
-	(*ExportPiece)(nil),             // 57: assay.v1.ExportPiece
-	(*CheckpointPart)(nil),          // 58: assay.v1.CheckpointPart
-	(*ExportResponse)(nil),          // 59: assay.v1.ExportResponse
-	(*NetworkStatus_Report)(nil),    // 60: assay.v1.NetworkStatus.Report
-	(*Account)(nil),                 // 61: assay.v1.Account
-	(*Seat)(nil),                    // 62: assay.v1.Seat
-	(*Ban)(nil),                     // 63: assay.v1.Ban
-	(*Epoch)(nil),                   // 64: assay.v1.Epoch
-	(*Roster)(nil),                  // 65: assay.v1.Roster
-	(*RelayList)(nil),               // 66: assay.v1.RelayList
-	(*Claim)(nil),                   // 67: assay.v1.Claim
-	(*Acknowledgement)(nil),         // 68: assay.v1.Acknowledgement
-	(*Opening)(nil),                 // 69: assay.v1.Opening
-	(*Ballot)(nil),                  // 70: assay.v1.Ballot
-	(*Receipt)(nil),                 // 71: assay.v1.Receipt
-	(*Goodbye)(nil),                 // 72: assay.v1.Goodbye
-	(*Instruction)(nil),             // 73: assay.v1.Instruction
-	(*Enrolment)(nil),               // 74: assay.v1.Enrolment
-	(*Order)(nil),                   // 75: assay.v1.Order
-	(*OwnerOrder)(nil),              // 76: assay.v1.OwnerOrder
-	(*Finding)(nil),                 // 77: assay.v1.Finding
-	(*Keeper)(nil),                  // 78: assay.v1.Keeper
-	(*Backup)(nil),                  // 79: assay.v1.Backup
-	(*CheckingStatus)(nil),          // 80: assay.v1.CheckingStatus
-	(*Succession)(nil),              // 81: assay.v1.Succession
-	(*AsOf)(nil),                    // 82: assay.v1.AsOf
-	(*Fact)(nil),                    // 83: assay.v1.Fact
-	(*HostRecord)(nil),              // 84: assay.v1.HostRecord
-	(*Line)(nil),                    // 85: assay.v1.Line
-	(*Figures)(nil),                 // 86: assay.v1.Figures
-	(*OrderSummary)(nil),            // 87: assay.v1.OrderSummary
-	(*PastOrder)(nil),               // 88: assay.v1.PastOrder
-	(*Cutoff)(nil),                  // 89: assay.v1.Cutoff
-	(*Class)(nil),                   // 90: assay.v1.Class
-	(*Network)(nil),                 // 91: assay.v1.Network
-	(*Checkpoint)(nil),              // 92: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 93: assay.v1.Entry
+	(*SumLinesRequest)(nil),         // 52: assay.v1.SumLinesRequest
+	(*SumLinesResponse)(nil),        // 53: assay.v1.SumLinesResponse
+	(*ListOrdersRequest)(nil),       // 54: assay.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),      // 55: assay.v1.ListOrdersResponse
+	(*StreamFactsRequest)(nil),      // 56: assay.v1.StreamFactsRequest
+	(*StreamFactsResponse)(nil),     // 57: assay.v1.StreamFactsResponse
+	(*ExportRequest)(nil),           // 58: assay.v1.ExportRequest
+	(*ExportPiece)(nil),             // 59: assay.v1.ExportPiece
+	(*CheckpointPart)(nil),          // 60: assay.v1.CheckpointPart
+	(*ExportResponse)(nil),          // 61: assay.v1.ExportResponse
+	(*NetworkStatus_Report)(nil),    // 62: assay.v1.NetworkStatus.Report
+	(*Account)(nil),                 // 63: assay.v1.Account
+	(*Seat)(nil),                    // 64: assay.v1.Seat
+	(*Ban)(nil),                     // 65: assay.v1.Ban
+	(*Epoch)(nil),                   // 66: assay.v1.Epoch
+	(*Roster)(nil),                  // 67: assay.v1.Roster
+	(*RelayList)(nil),               // 68: assay.v1.RelayList
+	(*Claim)(nil),                   // 69: assay.v1.Claim
+	(*Acknowledgement)(nil),         // 70: assay.v1.Acknowledgement
+	(*Opening)(nil),                 // 71: assay.v1.Opening
+	(*Ballot)(nil),                  // 72: assay.v1.Ballot
+	(*Receipt)(nil),                 // 73: assay.v1.Receipt
+	(*Goodbye)(nil),                 // 74: assay.v1.Goodbye
+	(*Instruction)(nil),             // 75: assay.v1.Instruction
+	(*Enrolment)(nil),               // 76: assay.v1.Enrolment
+	(*Order)(nil),                   // 77: assay.v1.Order
+	(*OwnerOrder)(nil),              // 78: assay.v1.OwnerOrder
+	(*Finding)(nil),                 // 79: assay.v1.Finding
+	(*Keeper)(nil),                  // 80: assay.v1.Keeper
+	(*Backup)(nil),                  // 81: assay.v1.Backup
+	(*CheckingStatus)(nil),          // 82: assay.v1.CheckingStatus
+	(*Succession)(nil),              // 83: assay.v1.Succession
+	(*AsOf)(nil),                    // 84: assay.v1.AsOf
+	(*Fact)(nil),                    // 85: assay.v1.Fact
+	(*HostRecord)(nil),              // 86: assay.v1.HostRecord
+	(*Line)(nil),                    // 87: assay.v1.Line
+	(*Figures)(nil),                 // 88: assay.v1.Figures
+	(*LineSums)(nil),                // 89: assay.v1.LineSums
+	(*OrderSummary)(nil),            // 90: assay.v1.OrderSummary
+	(*PastOrder)(nil),               // 91: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 92: assay.v1.Cutoff
+	(*Class)(nil),                   // 93: assay.v1.Class
+	(*Network)(nil),                 // 94: assay.v1.Network
+	(*Checkpoint)(nil),              // 95: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 96: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
-	61,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
-	62,  // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
-	63,  // 2: assay.v1.Standing.ban:type_name -> assay.v1.Ban
-	64,  // 3: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
+	63,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
+	64,  // 1: assay.v1.Standing.seat:type_name -> assay.v1.Seat
+	65,  // 2: assay.v1.Standing.ban:type_name -> assay.v1.Ban
+	66,  // 3: assay.v1.WatchResponse.epoch:type_name -> assay.v1.Epoch
 	1,   // 4: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
-	65,  // 5: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
-	66,  // 6: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
-	67,  // 7: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	68,  // 8: assay.v1.PostClaimResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	67,  // 9: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
-	69,  // 10: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	68,  // 11: assay.v1.PostOpeningResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	70,  // 12: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	71,  // 13: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	68,  // 14: assay.v1.PostBallotResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	72,  // 15: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	73,  // 16: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
-	74,  // 17: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
-	75,  // 18: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	76,  // 19: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	67,  // 5: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
+	68,  // 6: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
+	69,  // 7: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	70,  // 8: assay.v1.PostClaimResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	69,  // 9: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
+	71,  // 10: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	70,  // 11: assay.v1.PostOpeningResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	72,  // 12: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	73,  // 13: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	70,  // 14: assay.v1.PostBallotResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	74,  // 15: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	75,  // 16: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
+	76,  // 17: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
+	77,  // 18: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	78,  // 19: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
 	18,  // 20: assay.v1.PostOrderRequest.recall:type_name -> assay.v1.OrderRecall
-	77,  // 21: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	64,  // 22: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	65,  // 23: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	65,  // 24: assay.v1.GetStatusResponse.ordered:type_name -> assay.v1.Roster
-	78,  // 25: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	79,  // 26: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	80,  // 27: assay.v1.GetStatusResponse.checking:type_name -> assay.v1.CheckingStatus
-	64,  // 28: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	60,  // 29: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	60,  // 30: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	81,  // 31: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	82,  // 32: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
-	64,  // 33: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	82,  // 34: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 35: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
-	61,  // 36: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	82,  // 37: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 38: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	61,  // 39: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	82,  // 40: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 41: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
-	83,  // 42: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	83,  // 43: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	83,  // 44: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	82,  // 45: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 46: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
+	79,  // 21: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	66,  // 22: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	67,  // 23: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	67,  // 24: assay.v1.GetStatusResponse.ordered:type_name -> assay.v1.Roster
+	80,  // 25: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	81,  // 26: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	82,  // 27: assay.v1.GetStatusResponse.checking:type_name -> assay.v1.CheckingStatus
+	66,  // 28: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	62,  // 29: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	62,  // 30: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	83,  // 31: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	84,  // 32: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
+	66,  // 33: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	84,  // 34: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
+	84,  // 35: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
+	63,  // 36: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	84,  // 37: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
+	84,  // 38: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	63,  // 39: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	84,  // 40: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	84,  // 41: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
+	85,  // 42: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	85,  // 43: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	85,  // 44: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	84,  // 45: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
+	84,  // 46: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
 	38,  // 47: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	82,  // 48: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 49: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
-	84,  // 50: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	82,  // 51: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 52: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
-	84,  // 53: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	82,  // 54: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 55: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
-	84,  // 56: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	82,  // 57: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 58: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
-	85,  // 59: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	82,  // 60: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 61: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
-	86,  // 62: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
-	82,  // 63: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
-	82,  // 64: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
-	87,  // 65: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
-	82,  // 66: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
-	83,  // 67: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	61,  // 68: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	88,  // 69: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	89,  // 70: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	90,  // 71: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	91,  // 72: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	92,  // 73: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	93,  // 74: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	64,  // 75: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	83,  // 76: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	84,  // 77: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	92,  // 78: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	58,  // 79: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	57,  // 80: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
-	25,  // 81: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,   // 82: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,   // 83: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,   // 84: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
-	7,   // 85: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	9,   // 86: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	11,  // 87: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	17,  // 88: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13,  // 89: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	15,  // 90: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	20,  // 91: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	22,  // 92: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	24,  // 93: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	29,  // 94: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	31,  // 95: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	33,  // 96: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	35,  // 97: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	37,  // 98: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	40,  // 99: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	42,  // 100: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	44,  // 101: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	46,  // 102: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	48,  // 103: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	50,  // 104: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
-	52,  // 105: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
-	54,  // 106: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	56,  // 107: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	27,  // 108: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,   // 109: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,   // 110: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,   // 111: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
-	8,   // 112: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	10,  // 113: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	12,  // 114: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	19,  // 115: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14,  // 116: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	16,  // 117: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	21,  // 118: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	23,  // 119: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	25,  // 120: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	30,  // 121: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	32,  // 122: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	34,  // 123: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	36,  // 124: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	39,  // 125: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	41,  // 126: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	43,  // 127: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	45,  // 128: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	47,  // 129: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	49,  // 130: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	51,  // 131: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
-	53,  // 132: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
-	55,  // 133: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	59,  // 134: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	28,  // 135: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	109, // [109:136] is the sub-list for method output_type
-	82,  // [82:109] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	84,  // 48: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
+	84,  // 49: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
+	86,  // 50: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	84,  // 51: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
+	84,  // 52: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
+	86,  // 53: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	84,  // 54: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
+	84,  // 55: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
+	86,  // 56: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	84,  // 57: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
+	84,  // 58: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
+	87,  // 59: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	84,  // 60: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
+	84,  // 61: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
+	88,  // 62: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	84,  // 63: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
+	89,  // 64: assay.v1.SumLinesResponse.accounts:type_name -> assay.v1.LineSums
+	84,  // 65: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
+	90,  // 66: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	84,  // 67: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
+	85,  // 68: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	63,  // 69: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	91,  // 70: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	92,  // 71: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	93,  // 72: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	94,  // 73: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	95,  // 74: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	96,  // 75: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	66,  // 76: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	85,  // 77: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	86,  // 78: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	95,  // 79: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	60,  // 80: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	59,  // 81: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
+	25,  // 82: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,   // 83: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,   // 84: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,   // 85: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
+	7,   // 86: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	9,   // 87: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	11,  // 88: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	17,  // 89: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13,  // 90: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	15,  // 91: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	20,  // 92: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	22,  // 93: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	24,  // 94: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	29,  // 95: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	31,  // 96: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	33,  // 97: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	35,  // 98: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	37,  // 99: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	40,  // 100: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	42,  // 101: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	44,  // 102: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	46,  // 103: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	48,  // 104: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	50,  // 105: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	52,  // 106: assay.v1.RecordService.SumLines:input_type -> assay.v1.SumLinesRequest
+	54,  // 107: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	56,  // 108: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	58,  // 109: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	27,  // 110: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,   // 111: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,   // 112: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,   // 113: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
+	8,   // 114: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	10,  // 115: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	12,  // 116: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	19,  // 117: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14,  // 118: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	16,  // 119: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	21,  // 120: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	23,  // 121: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	25,  // 122: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	30,  // 123: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	32,  // 124: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	34,  // 125: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	36,  // 126: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	39,  // 127: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	41,  // 128: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	43,  // 129: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	45,  // 130: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	47,  // 131: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	49,  // 132: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	51,  // 133: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	53,  // 134: assay.v1.RecordService.SumLines:output_type -> assay.v1.SumLinesResponse
+	55,  // 135: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	57,  // 136: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	61,  // 137: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	28,  // 138: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	111, // [111:139] is the sub-list for method output_type
+	83,  // [83:111] is the sub-list for method input_type
+	83,  // [83:83] is the sub-list for extension type_name
+	83,  // [83:83] is the sub-list for extension extendee
+	0,   // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -4681,7 +4822,7 @@ func file_assay_v1_api_proto_init() {
 	file_assay_v1_checker_proto_init()
 	file_assay_v1_record_proto_init()
 	file_assay_v1_statement_proto_init()
-	file_assay_v1_api_proto_msgTypes[59].OneofWrappers = []any{
+	file_assay_v1_api_proto_msgTypes[61].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),
 		(*ExportResponse_Before)(nil),
 		(*ExportResponse_Entry)(nil),
@@ -4698,7 +4839,7 @@ func file_assay_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_api_proto_rawDesc), len(file_assay_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   61,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

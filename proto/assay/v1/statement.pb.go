@@ -284,6 +284,122 @@ func (x *SignedLines) GetSignature() []byte {
 	return nil
 }
 
+// What some lines of one account add up to.
+type LineSums struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  []byte                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// The greatest name that its lines have, apart from fees, burns and rewards.
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// In order of kind.
+	Sums          []*LineSums_Sum `protobuf:"bytes,3,rep,name=sums,proto3" json:"sums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LineSums) Reset() {
+	*x = LineSums{}
+	mi := &file_assay_v1_statement_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineSums) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineSums) ProtoMessage() {}
+
+func (x *LineSums) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_statement_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineSums.ProtoReflect.Descriptor instead.
+func (*LineSums) Descriptor() ([]byte, []int) {
+	return file_assay_v1_statement_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LineSums) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *LineSums) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LineSums) GetSums() []*LineSums_Sum {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
+type LineSums_Sum struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  LineKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=assay.v1.LineKind" json:"kind,omitempty"`
+	// In decimal, since it may pass 64 bits.
+	Amount        string `protobuf:"bytes,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LineSums_Sum) Reset() {
+	*x = LineSums_Sum{}
+	mi := &file_assay_v1_statement_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineSums_Sum) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineSums_Sum) ProtoMessage() {}
+
+func (x *LineSums_Sum) ProtoReflect() protoreflect.Message {
+	mi := &file_assay_v1_statement_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineSums_Sum.ProtoReflect.Descriptor instead.
+func (*LineSums_Sum) Descriptor() ([]byte, []int) {
+	return file_assay_v1_statement_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *LineSums_Sum) GetKind() LineKind {
+	if x != nil {
+		return x.Kind
+	}
+	return LineKind_LINE_KIND_UNSPECIFIED
+}
+
+func (x *LineSums_Sum) GetAmount() string {
+	if x != nil {
+		return x.Amount
+	}
+	return ""
+}
+
 var File_assay_v1_statement_proto protoreflect.FileDescriptor
 
 const file_assay_v1_statement_proto_rawDesc = "" +
@@ -304,7 +420,14 @@ const file_assay_v1_statement_proto_rawDesc = "" +
 	"\rat_settlement\x18\v \x01(\bR\fatSettlement\"Q\n" +
 	"\vSignedLines\x12$\n" +
 	"\x05lines\x18\x01 \x03(\v2\x0e.assay.v1.LineR\x05lines\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature*\xe8\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa5\x01\n" +
+	"\bLineSums\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\fR\x04host\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
+	"\x04sums\x18\x03 \x03(\v2\x16.assay.v1.LineSums.SumR\x04sums\x1aE\n" +
+	"\x03Sum\x12&\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x12.assay.v1.LineKindR\x04kind\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\tR\x06amount*\xe8\x01\n" +
 	"\bLineKind\x12\x19\n" +
 	"\x15LINE_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11LINE_KIND_OPENING\x10\x01\x12\x14\n" +
@@ -330,20 +453,24 @@ func file_assay_v1_statement_proto_rawDescGZIP() []byte {
 }
 
 var file_assay_v1_statement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_assay_v1_statement_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_assay_v1_statement_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_assay_v1_statement_proto_goTypes = []any{
-	(LineKind)(0),       // 0: assay.v1.LineKind
-	(*Line)(nil),        // 1: assay.v1.Line
-	(*SignedLines)(nil), // 2: assay.v1.SignedLines
+	(LineKind)(0),        // 0: assay.v1.LineKind
+	(*Line)(nil),         // 1: assay.v1.Line
+	(*SignedLines)(nil),  // 2: assay.v1.SignedLines
+	(*LineSums)(nil),     // 3: assay.v1.LineSums
+	(*LineSums_Sum)(nil), // 4: assay.v1.LineSums.Sum
 }
 var file_assay_v1_statement_proto_depIdxs = []int32{
 	0, // 0: assay.v1.Line.kind:type_name -> assay.v1.LineKind
 	1, // 1: assay.v1.SignedLines.lines:type_name -> assay.v1.Line
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: assay.v1.LineSums.sums:type_name -> assay.v1.LineSums.Sum
+	0, // 3: assay.v1.LineSums.Sum.kind:type_name -> assay.v1.LineKind
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_statement_proto_init() }
@@ -357,7 +484,7 @@ func file_assay_v1_statement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_assay_v1_statement_proto_rawDesc), len(file_assay_v1_statement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

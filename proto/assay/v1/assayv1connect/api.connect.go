@@ -95,6 +95,8 @@ const (
 	// RecordServiceListFiguresProcedure is the fully-qualified name of the RecordService's ListFigures
 	// RPC.
 	RecordServiceListFiguresProcedure = "/assay.v1.RecordService/ListFigures"
+	// RecordServiceSumLinesProcedure is the fully-qualified name of the RecordService's SumLines RPC.
+	RecordServiceSumLinesProcedure = "/assay.v1.RecordService/SumLines"
 	// RecordServiceListOrdersProcedure is the fully-qualified name of the RecordService's ListOrders
 	// RPC.
 	RecordServiceListOrdersProcedure = "/assay.v1.RecordService/ListOrders"
@@ -523,6 +525,8 @@ type RecordServiceClient interface {
 	ListStatement(context.Context, *v1.ListStatementRequest) (*v1.ListStatementResponse, error)
 	// Returns the books of some epochs, with their work and how their weight is spread.
 	ListFigures(context.Context, *v1.ListFiguresRequest) (*v1.ListFiguresResponse, error)
+	// Pages through what each account's lines in some settled epochs add up to, in order of key.
+	SumLines(context.Context, *v1.SumLinesRequest) (*v1.SumLinesResponse, error)
 	// Pages through the operator's orders that were carried out.
 	ListOrders(context.Context, *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error)
 	// Sends every fact from a cursor on, in order and without gaps, as it is made.
@@ -626,6 +630,13 @@ func NewRecordServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		sumLines: connect.NewClient[v1.SumLinesRequest, v1.SumLinesResponse](
+			httpClient,
+			baseURL+RecordServiceSumLinesProcedure,
+			connect.WithSchema(recordServiceMethods.ByName("SumLines")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		listOrders: connect.NewClient[v1.ListOrdersRequest, v1.ListOrdersResponse](
 			httpClient,
 			baseURL+RecordServiceListOrdersProcedure,
@@ -662,6 +673,7 @@ type recordServiceClient struct {
 	getModule     *connect.Client[v1.GetModuleRequest, v1.GetModuleResponse]
 	listStatement *connect.Client[v1.ListStatementRequest, v1.ListStatementResponse]
 	listFigures   *connect.Client[v1.ListFiguresRequest, v1.ListFiguresResponse]
+	sumLines      *connect.Client[v1.SumLinesRequest, v1.SumLinesResponse]
 	listOrders    *connect.Client[v1.ListOrdersRequest, v1.ListOrdersResponse]
 	streamFacts   *connect.Client[v1.StreamFactsRequest, v1.StreamFactsResponse]
 	export        *connect.Client[v1.ExportRequest, v1.ExportResponse]
@@ -775,6 +787,15 @@ func (c *recordServiceClient) ListFigures(ctx context.Context, req *v1.ListFigur
 	return nil, err
 }
 
+// SumLines calls assay.v1.RecordService.SumLines.
+func (c *recordServiceClient) SumLines(ctx context.Context, req *v1.SumLinesRequest) (*v1.SumLinesResponse, error) {
+	response, err := c.sumLines.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListOrders calls assay.v1.RecordService.ListOrders.
 func (c *recordServiceClient) ListOrders(ctx context.Context, req *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error) {
 	response, err := c.listOrders.CallUnary(ctx, connect.NewRequest(req))
@@ -818,6 +839,8 @@ type RecordServiceHandler interface {
 	ListStatement(context.Context, *v1.ListStatementRequest) (*v1.ListStatementResponse, error)
 	// Returns the books of some epochs, with their work and how their weight is spread.
 	ListFigures(context.Context, *v1.ListFiguresRequest) (*v1.ListFiguresResponse, error)
+	// Pages through what each account's lines in some settled epochs add up to, in order of key.
+	SumLines(context.Context, *v1.SumLinesRequest) (*v1.SumLinesResponse, error)
 	// Pages through the operator's orders that were carried out.
 	ListOrders(context.Context, *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error)
 	// Sends every fact from a cursor on, in order and without gaps, as it is made.
@@ -917,6 +940,13 @@ func NewRecordServiceHandler(svc RecordServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	recordServiceSumLinesHandler := connect.NewUnaryHandlerSimple(
+		RecordServiceSumLinesProcedure,
+		svc.SumLines,
+		connect.WithSchema(recordServiceMethods.ByName("SumLines")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	recordServiceListOrdersHandler := connect.NewUnaryHandlerSimple(
 		RecordServiceListOrdersProcedure,
 		svc.ListOrders,
@@ -962,6 +992,8 @@ func NewRecordServiceHandler(svc RecordServiceHandler, opts ...connect.HandlerOp
 			recordServiceListStatementHandler.ServeHTTP(w, r)
 		case RecordServiceListFiguresProcedure:
 			recordServiceListFiguresHandler.ServeHTTP(w, r)
+		case RecordServiceSumLinesProcedure:
+			recordServiceSumLinesHandler.ServeHTTP(w, r)
 		case RecordServiceListOrdersProcedure:
 			recordServiceListOrdersHandler.ServeHTTP(w, r)
 		case RecordServiceStreamFactsProcedure:
@@ -1023,6 +1055,10 @@ func (UnimplementedRecordServiceHandler) ListStatement(context.Context, *v1.List
 
 func (UnimplementedRecordServiceHandler) ListFigures(context.Context, *v1.ListFiguresRequest) (*v1.ListFiguresResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.ListFigures is not implemented"))
+}
+
+func (UnimplementedRecordServiceHandler) SumLines(context.Context, *v1.SumLinesRequest) (*v1.SumLinesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("assay.v1.RecordService.SumLines is not implemented"))
 }
 
 func (UnimplementedRecordServiceHandler) ListOrders(context.Context, *v1.ListOrdersRequest) (*v1.ListOrdersResponse, error) {

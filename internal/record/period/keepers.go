@@ -1,0 +1,107 @@
+package period
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/keeper/epochs"
+	"kestrelgrid.example/assay/internal/support/paging"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+)
+
+// callsAtOnce is as many calls as a keeper lets wait for its bucket.
+const callsAtOnce = 8
+
+// Keepers is the Source of a running network.
+type Keepers struct{ Client *client.Client }
+
+// Reach is part of Source.
+func (k Keepers) Reach(ctx context.Context) (uint64, int64, error) {
+	open, err := k.Client.Books(ctx, 0)
+	return open.GetEpoch() - 1, open.GetStamp(), err
+}
+
+// SettledAt is part of Source.
+func (k Keepers) SettledAt(ctx context.Context, epoch uint64) (int64, error) {
+	books, err := k.Client.Books(ctx, epoch)
+	return books.GetStamp(), err
+}
+
+// Ending is part of Source. One server sends the state, and the next epoch's seal confirms it.
+func (k Keepers) Ending(ctx context.Context, epoch uint64) (*pb.Checkpoint, error) {
+	found, err := k.Client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch + 1})
+	if err != nil {
+		return nil, err
+	}
+	// An export begins with the state before its epoch, and so the next one's is far sooner read.
+	next, exported, pick := found.GetEpoch(), epoch, (*pb.ExportResponse).GetAfter
+	if next.GetPhase() == pb.Phase_PHASE_SETTLED {
+		exported, pick = epoch+1, (*pb.ExportResponse).GetBefore
+	}
+	for item, err := range k.Client.ExportWithoutOpenings(ctx, exported) {
+		if err != nil {
+			return nil, err
+		}
+		if ending := pick(item); ending != nil {
+			return ending, k.confirm(ctx, epoch, ending, next.GetSeal())
+		}
+	}
+	return nil, fmt.Errorf("the export of epoch %d lacks a checkpoint", exported)
+}
+
+func (k Keepers) confirm(ctx context.Context, epoch uint64, ending *pb.Checkpoint, next *pb.Seal) error {
+	hash := next.GetCheckpointHash()
+	if next == nil {
+		now, err := k.Client.Watch(ctx, new(pb.WatchRequest))
+		if err != nil {
+			return err
+		}
+		if hash = now.GetCheckpointHash(); hash == nil || now.GetEpoch().GetNumber() != epoch+1 {
+			slog.Warn("until the next epoch begins, one server's word divides the closing funds into earnings and deposits", "epoch", epoch+1)
+			return nil
+		}
+	}
+	if !bytes.Equal(hash, protocol.CheckpointHash(ending)) {
+		return fmt.Errorf("a keeper or relay sent other accounts than epoch %d began with; try again, or from beside the keepers", epoch+1)
+	}
+	return nil
+}
+
+// SumLines is part of Source.
+func (k Keepers) SumLines(ctx context.Context, first, last uint64, progress func(uint64)) (epochs.Sums, error) {
+	var lock sync.Mutex
+	sums := epochs.Sums{}
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(callsAtOnce)
+	for from := first; from <= last; from += protocol.MaxSummedEpochs {
+		to := min(from+protocol.MaxSummedEpochs-1, last)
+		accounts := paging.Items((*pb.SumLinesResponse).GetAccounts, func(token string) (*pb.SumLinesResponse, error) {
+			return k.Client.SumLines(ctx, &pb.SumLinesRequest{FirstEpoch: from, LastEpoch: to, PageToken: token})
+		})
+		add := func(a *pb.LineSums) error {
+			lock.Lock()
+			defer lock.Unlock()
+			return sums.Add(a)
+		}
+		calls.Go(func() error {
+			for a, err := range accounts {
+				if err == nil {
+					err = add(a)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			progress(to - from + 1)
+			return nil
+		})
+	}
+	return sums, calls.Wait()
+}
