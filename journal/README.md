@@ -93,6 +93,7 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 
 | page | decided or measured |
 | --- | --- |
+| [Closing a month, and making good an incident](month.md) | Keepers add up lines, checkpoints give the ends, and a loss is the pay of a twin. |
 | [Statements over a year](statements.md) | Lines stay in their epochs, and masks find them: 12 ms for an idle account's year, against 2.8 s. |
 | [One verified feed](feed.md) | A majority signs each page, in an order that follows from stamps: 4 s for an epoch of 100,000 hosts, against 11 minutes. |
 | [The books](books.md) | Each epoch stores a digest, so lists and plots read no checkpoint or log. Alerts compare flows with their own past. |

@@ -45,11 +45,15 @@ func (r Rate) Effective() float64 {
 	return float64(r.PerUnit)
 }
 
+// SameUnits reports whether paces under two settings can be compared.
+func SameUnits(a, b *pb.Params) bool {
+	return a.GetPuzzle() == b.GetPuzzle() && a.GetCost() == b.GetCost() && a.GetWorkMs() == b.GetWorkMs()
+}
+
 // CarriedPeak returns the peak that an epoch starts with. A pace in other units says nothing of it.
 func CarriedPeak(p *pb.Params, origin *pb.TableOrigin) uint64 {
 	was := origin.GetParams()
-	sameUnits := was.GetPuzzle() == p.GetPuzzle() && was.GetCost() == p.GetCost() && was.GetWorkMs() == p.GetWorkMs()
-	if p.GetRewardPool() == 0 || !sameUnits || was.GetPoolResets() != p.GetPoolResets() {
+	if p.GetRewardPool() == 0 || !SameUnits(was, p) || was.GetPoolResets() != p.GetPoolResets() {
 		return 0
 	}
 	return origin.GetPeakPace()

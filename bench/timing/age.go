@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -136,14 +136,9 @@ func (c *copier) write(store *archive.Archive, epoch uint64, whole bool, earlier
 	check(w.Commit())
 }
 
-// advanceCheckpoint replaces the log with the checkpoint that follows epoch last.
+// advanceCheckpoint has the log start from the checkpoint that follows epoch last.
 func advanceCheckpoint(data *setup.Data, checkpoint *pb.Checkpoint, last, facts uint64) {
-	// The replica still reads a snapshot with no signatures: this byte, a stamp and the state.
-	const unsigned = 3
-	snapshot, prefix := proto.CloneOf(must(data.Log.Snapshot())), binary.BigEndian.AppendUint64([]byte{unsigned}, uint64(checkpoint.GetStamp()))
 	expect(checkpoint.GetFactCount() == facts, checkpoint.GetFactCount())
-	index := must(data.Log.LastIndex()) + 1
-	checkpoint.Epoch, checkpoint.Index, checkpoint.FactCount = last+1, index, last*facts
-	snapshot.Data, snapshot.Metadata.Index = slices.Concat(prefix, must(proto.Marshal(checkpoint))), &index
-	check(data.Log.Install(snapshot, new(raftpb.HardState)))
+	checkpoint.Epoch, checkpoint.FactCount = last+1, last*facts
+	check(engine.ReplaceState(data.Log, must(proto.Marshal(checkpoint))))
 }

@@ -7,6 +7,7 @@
 //	B/timing --assay B/assay           # 100 and 100,000 hosts; needs 4 GB of disk
 //	B/timing --assay B/assay --year    # 70 million stored verdicts; needs 16 GB
 //	B/timing --assay B/assay --hosts 1000000    # needs about 15 GB of memory and 15 GB of disk
+//	B/timing --assay B/assay --month   # the books of 1,488 epochs; needs 1 GB
 //	B/timing --assay B/assay --books   # needs about 12 GB of memory
 package main
 

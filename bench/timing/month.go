@@ -22,10 +22,10 @@ func timeMonth(dir string, results *table) {
 	m := found(dir, int(*yearHosts), results)
 	defer m.stop()
 	m.play(func() {})
-	m.times("`books --csv`, one epoch", 3, func(int) {
+	m.once("`books --csv`, one epoch", func() {
 		cmd := exec.Command(*assay, "books", "--csv", "--network", m.layout.Network())
 		expect(bytes.Count(must(cmd.Output()), []byte("\n")) == len(m.hosts)+1, "a row for each host")
-		m.note("its peak resident", "%d MB", cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss/1e3)
+		m.note("that command's peak resident", "%d MB", cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss/1e3)
 	})
 	source := period.Keepers{Client: m.client}
 	one := must(source.SumLines(ctx, 1, 1, func(uint64) {}))

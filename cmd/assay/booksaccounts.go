@@ -19,7 +19,7 @@ func printBackupsAccounts(cmd *cobra.Command, place string, span *epochSpan, for
 		return err
 	}
 	defer b.Close()
-	source, err := period.OfBackup(cmd.Context(), b)
+	source, err := period.OfBackup(cmd.Context(), b, b.Epoch)
 	if err != nil {
 		return badIfDamaged(err)
 	}

@@ -19,7 +19,7 @@ var audiences = []struct {
 	{"Try it out:", []string{"demo", "odds", "committee"}},
 	{"Run a node:", []string{"host", "owner", "keeper", "relay", "checker", "health"}},
 	{"Operate a market:", []string{"init", "compare", "go-live", "puzzle", "credit", "debit", "earnings", "payouts", "applicant", "approve", "lease", "ban", "unban", "params", "class", "hold", "release", "reset-peak", "upgrade", "keepers", "relays", "checkers", "sites", "backups", "keys", "draft", "vouch"}},
-	{"Read the record:", []string{"status", "account", "accounts", "bans", "books", "orders", "statement", "results", "explain", "explore"}},
+	{"Read the record:", []string{"status", "account", "accounts", "bans", "books", "orders", "statement", "results", "explain", "losses", "explore"}},
 	{"Verify the record:", []string{"follow", "verdict", "weights", "verify", "watch", "export", "audit", "auditor"}},
 	{"Test with cheats and faults:", []string{"run", "soak", "stage", "swarm", "observe", "check"}},
 }

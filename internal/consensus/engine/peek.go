@@ -19,6 +19,16 @@ func StateOf(snapshot []byte) ([]byte, error) {
 	return s.State, err
 }
 
+// ReplaceState puts another state in a stopped keeper's snapshot. It is for rigs that make up a history.
+func ReplaceState(log *wal.Log, state []byte) error {
+	s, err := readSnapshot(log)
+	if err != nil {
+		return err
+	}
+	s.State = state
+	return log.Discard(s.At.Index, encodeAs(formatSnapshot, s), s.At.Index)
+}
+
 // Peek describes a log that wal.Peek has opened.
 func Peek(log *wal.Log) (*consensus.Peeked, error) {
 	stored, ofMeta := ReadMeta(log)

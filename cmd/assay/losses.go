@@ -1,0 +1,110 @@
+package main
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/record/explain"
+	"kestrelgrid.example/assay/internal/record/period"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// lossRow is a row of a file for `assay credit`. Key and name are those of the account that is paid: the host's, or its owner's.
+type lossRow struct {
+	Key          string `json:"key"`
+	Name         string `json:"name"`
+	Amount       uint64 `json:"amount"`
+	OnlyEarnings string `json:"only_earnings"`
+	// Machine is the name or key of the host that lost it, if that has an owner.
+	Machine     string `json:"machine"`
+	Unclaimed   uint64 `json:"no_claim"`
+	Unchecked   uint64 `json:"unchecked_claim"`
+	LowScore    uint64 `json:"low_score"`
+	Votes       uint64 `json:"votes"`
+	Weight      uint64 `json:"faded_weight"`
+	LaterWeight uint64 `json:"faded_weight_later"`
+}
+
+func init() { root.AddCommand(lossesCommand()) }
+
+func lossesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "losses --from A --to B",
+		Short: "Say what an incident cost each host and why, as a file for assay credit",
+		Long: fmt.Sprintf(`Say what some settled epochs cost each host, against its usual pace and votes in the %d epochs before.
+That is net of fees, and counts the slow return of its weight afterwards. Leases, pauses, goodbyes, bans and offences count for nothing.
+
+The record cannot show whose fault a loss was, so give just the incident's epochs, and read the file before you credit it.`, explain.UsualEpochs),
+		Example: "  assay losses --from 120 --to 121 --csv > outage.csv\n  assay credit --id outage-120 --csv outage.csv --force",
+		Args:    cobra.NoArgs,
+	}
+	network, format, span := networkFlag(cmd), listFlags(cmd), spanFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if span.month == "" && (span.from == "" || span.to == "") {
+			return errors.New("give the incident's first and last epoch, or its times, with --from and --to")
+		}
+		c, err := network.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		isOpen, err := span.resolveSettled(cmd.Context(), period.Keepers{Client: c})
+		switch {
+		case err != nil:
+			return err
+		case isOpen:
+			return fmt.Errorf("the record has not reached the end of that time; the last settled epoch is %d", span.last)
+		case span.first > span.last:
+			return errors.New("no epoch was " + span.dates())
+		}
+		losses, err := explain.Incident(cmd.Context(), c, span.first, span.last, span.showProgress(cmd))
+		if err != nil {
+			return err
+		}
+		accounts, err := c.Accounts(cmd.Context(), &pb.ListAccountsRequest{All: true})
+		if err != nil {
+			return err
+		}
+		total := new(big.Int)
+		for _, l := range losses {
+			total.Add(total, new(big.Int).SetUint64(l.Total()))
+		}
+		cmd.PrintErrf("Epochs %d to %d: %d hosts lost %v in all.\n", span.first, span.last, len(losses), total)
+		if dates := span.dates(); dates != "" {
+			cmd.PrintErrf("These are the epochs %s.\n", dates)
+		}
+		const header = "HOST\tLOST\tNO CLAIM\tUNCHECKED CLAIM\tLOW SCORE\tVOTES\tFADED WEIGHT\tFADED WEIGHT, LATER"
+		return listing[explain.IncidentLoss, lossRow]{lossRowsFor(accounts), header, lossRow.cells}.printAll(cmd, format, losses)
+	}
+	return cmd
+}
+
+// lossRowsFor names hosts as some accounts do. A machine's loss is its owner's, who alone is paid out.
+func lossRowsFor(accounts []*pb.Account) func(explain.IncidentLoss) lossRow {
+	byKey := map[string]*pb.Account{}
+	for _, a := range accounts {
+		byKey[string(a.GetKey())] = a
+	}
+	return func(l explain.IncidentLoss) lossRow {
+		a := byKey[string(l.Key)]
+		row := lossRow{
+			Key: hex.EncodeToString(l.Key), Name: a.GetName(), Amount: l.Total(), OnlyEarnings: weights.EarningsMark,
+			Unclaimed: l.Unclaimed, Unchecked: l.Unchecked, LowScore: l.LowScore, Votes: l.Votes, Weight: l.Weight, LaterWeight: l.LaterWeight,
+		}
+		if owner := a.GetOwner(); len(owner) > 0 {
+			row.Machine = cmp.Or(row.Name, row.Key)
+			row.Key, row.Name = hex.EncodeToString(owner), byKey[string(owner)].GetName()
+		}
+		return row
+	}
+}
+
+func (r lossRow) cells() string {
+	return fmt.Sprintf("%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d", cmp.Or(r.Machine, r.Name, r.Key), r.Amount, r.Unclaimed, r.Unchecked, r.LowScore, r.Votes, r.Weight, r.LaterWeight)
+}

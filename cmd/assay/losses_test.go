@@ -1,0 +1,80 @@
+package main
+
+import (
+	"encoding/hex"
+	"math"
+	"strings"
+	"sync"
+	"testing"
+
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/record/explain"
+	"kestrelgrid.example/assay/internal/support/testmode"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func TestCreditingItsLossesPaysEachHostAsIfThereHadBeenNoOutage(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	const lastEpoch = 22 // a weight of 256 has stopped rising by then
+	hit, twin := keepertest.New(t, keepertest.Options{}), keepertest.New(t, keepertest.Options{})
+	playOut := func(c *keepertest.Cluster) {
+		for c.Epoch().GetNumber() <= lastEpoch {
+			c.Play()
+		}
+	}
+	var playing sync.WaitGroup
+	defer playing.Wait()
+	playing.Go(func() { playOut(twin) })
+
+	// In epoch 2 one host is cut off before its claim, one before its opening and one before its votes. In epoch 3 all are.
+	hit.Play()
+	e := hit.Seal(hit.Hosts[:3]...)
+	hit.Open(e, hit.Hosts[:2]...)
+	hit.RunPast(e.GetMidpoint())
+	hit.Vote(e, hit.Hosts[0])
+	hit.RunTo(4, pb.Phase_PHASE_WORK)
+
+	t.Log(expectOn(t, hit, lossesCommand(), 0, "host-3", "--from", "2", "--to", "3"))
+	file := expectOn(t, hit, lossesCommand(), 0, "", "--from", "2", "--to", "3", "--csv")
+	expectOn(t, hit, creditCommand(), 0, "4 credited now", "--id", "outage", "--force", "--csv", fileHolding(t, file))
+	expectOn(t, hit, lossesCommand(), exitBadInput, "not settled", "--from", "2", "--to", "4")
+	expectOn(t, hit, lossesCommand(), exitBadInput, "--from and --to", "--from", "2")
+	playOut(hit)
+	playing.Wait()
+	if later := expectOn(t, hit, lossesCommand(), 0, "", "--from", "2", "--to", "3", "--csv"); later != file {
+		t.Errorf("the losses were\n%sand are later\n%s", file, later)
+	}
+	if none := expectOn(t, twin, lossesCommand(), 0, "", "--from", "2", "--to", "3", "--json"); none != "" {
+		t.Errorf("with no outage, hosts lost %s", none)
+	}
+	earnings := func(c *keepertest.Cluster, name string) float64 {
+		found, err := c.Client.GetAccount(t.Context(), &pb.GetAccountRequest{Host: name})
+		noError(t, err)
+		return float64(found.GetAccount().GetEarnings())
+	}
+	for _, h := range hit.Hosts {
+		got, want := earnings(hit, h.Name), earnings(twin, h.Name)
+		t.Logf("%s has earned %v, and its twin %v", h.Name, got, want)
+		if math.Abs(got-want) > want/1000 {
+			t.Errorf("%s is off by over 0.1%%", h.Name)
+		}
+	}
+}
+
+func TestAFileOfLossesPaysOwnersAndKeepsNamesAsText(t *testing.T) {
+	t.Parallel()
+	owner, machine, forgotten := numberedKey(1), numberedKey(2), numberedKey(3)
+	accounts := []*pb.Account{{Key: owner, Name: "=owner"}, {Key: machine, Name: "-rig", Owner: owner}}
+	losses := []explain.IncidentLoss{{Key: machine, Unclaimed: 5, LaterWeight: 2}, {Key: forgotten, Votes: 7}}
+	var file strings.Builder
+	cmd := lossesCommand()
+	cmd.SetOut(&file)
+	noError(t, listing[explain.IncidentLoss, lossRow]{flatten: lossRowsFor(accounts)}.printAll(cmd, listFormat{new(false), new(true)}, losses))
+	rows, _, err := weights.ReadAmounts(strings.NewReader(file.String()), false, nil)
+	noError(t, err)
+	if !strings.Contains(file.String(), hex.EncodeToString(owner)+",'=owner,7,yes,'-rig,") || len(rows) != 2 || !rows[0].Earnings || rows[1].Amount != 7 {
+		t.Errorf("the file\n%sreads as %+v", &file, rows)
+	}
+}
