@@ -62,9 +62,9 @@ type gap struct {
 
 // calls is what a planner knows of its class's calls.
 type calls struct {
-	// gaps are those of the last survey, and voting counts the claims that it found still getting votes.
+	// gaps are those of the last survey, and voting the claims that it found still getting votes.
 	gaps   []gap
-	voting int
+	voting []uint32
 	// called counts the claims that any keeper has called.
 	called int
 	// gatheringSince is when a call last happened, or was not worth making.
@@ -96,14 +96,18 @@ func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 		return
 	}
 	firstRound := e.lastVotes / time.Duration(e.voted)
-	claims := e.worthCalling(view.Summary().GetCounts(), firstRound, max(len(now.Live), 1))
+	claims, all := e.worthCalling(view.Summary().GetCounts(), firstRound, max(len(now.Live), 1))
 	if len(claims) == 0 {
 		calls.gatheringSince = now.Now
 		return
 	}
-	votesAreIn := calls.called == 0 && calls.voting*stragglerShare <= len(calls.gaps)
+	votesAreIn := calls.called == 0 && len(calls.voting)*stragglerShare <= len(calls.gaps)
 	if !votesAreIn && now.Now-calls.gatheringSince < firstRound/2 && len(claims) < mostCalled {
 		return
+	}
+	if all && votesAreIn {
+		claims = append(claims, p.stragglers(view)...)
+		claims = claims[:min(len(claims), mostCalled)]
 	}
 	// A call that no other keeper has matched changes nothing the second time.
 	command := &pb.Command{Kind: &pb.Command_Call{Call: &pb.Call{Epoch: view.Number(), Keeper: p.config.Keeper, Claims: claims}}}
@@ -118,19 +122,28 @@ func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 	})
 }
 
+// stragglers returns the claims that still seem to get votes, if most of their committees have found them valid. The fewer
+// have voted, the longer a silence must last. So these have the widest gaps, and are too few for a call of their own.
+func (p *classPlanner) stragglers(view *ledger.View) []uint32 {
+	return slices.DeleteFunc(slices.Clone(p.epoch.calls.voting), func(claim uint32) bool {
+		cover := view.Cover(claim, p.config.Keeper)
+		return !cover.Callable || 2*cover.Valid <= committee.Slots
+	})
+}
+
 // worthCalling returns the costliest claims, so many that their second committees and the keeper finish together. If committees
 // are much faster, it returns all: the first round's time includes every queue, and what is left by mistake takes the keeper long. A sample
 // costs validators 64 times what it costs a keeper, so it returns none unless they spare the keeper as long as the first round took.
-func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration, liveKeepers int) (claims []uint32) {
+func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration, liveKeepers int) (claims []uint32, all bool) {
 	spare := e.spareVotes(counts)
 	if spare < 0 || float64(e.usualInvalid()) > spare {
-		return nil
+		return nil, false
 	}
 	// These are the times that one sample adds. A call lists about as many samples of every other keeper as of this one.
 	keeperCost := float64(e.usualSampleTime()) / float64(e.workers)
 	committeeCost := float64(firstRound) * secondCheckers * float64(liveKeepers) / (float64(e.voted) * committee.Slots * vote.Window)
 	// A few late votes make every claim's last one late, so this goes by the mean vote.
-	callsAll := muchFaster*committeeCost*e.voteTimes/float64(e.votes)/float64(firstRound) < keeperCost
+	all = muchFaster*committeeCost*e.voteTimes/float64(e.votes)/float64(firstRound) < keeperCost
 	ownSamples, calledSamples := e.samplesLeft()
 	keeperTime, committeeTime := keeperCost*float64(ownSamples), float64(callDelay)+committeeCost*float64(calledSamples)
 	slices.SortFunc(e.calls.gaps, func(a, b gap) int { return cmp.Or(cmp.Compare(b.listed, a.listed), cmp.Compare(b.claim, a.claim)) })
@@ -140,15 +153,15 @@ func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration, liveKe
 			continue
 		}
 		keeperTime, committeeTime = keeperTime-keeperCost*float64(g.own), committeeTime+committeeCost*float64(g.own)
-		if committeeTime > keeperTime && !callsAll || len(claims) == mostCalled {
+		if committeeTime > keeperTime && !all || len(claims) == mostCalled {
 			break
 		}
 		claims, spared = append(claims, g.claim), spared+keeperCost*float64(g.own)
 	}
 	if spared < float64(firstRound) {
-		return nil
+		return nil, false
 	}
-	return claims
+	return claims, all
 }
 
 // samplesLeft counts the samples that this keeper has to run, and those that it expects second committees to cover.

@@ -56,7 +56,7 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) (ended bool) {
 	e, s := p.epoch, &p.epoch.survey
 	if s.looked == 0 {
 		s.idleAt, s.unprepared = view.Index(), 0
-		e.calls.gaps, e.calls.voting = e.calls.gaps[:0], 0
+		e.calls.gaps, e.calls.voting = e.calls.gaps[:0], e.calls.voting[:0]
 	}
 	slice := e.pending[s.looked:min(s.looked+claimsASlice, len(e.pending))]
 	for _, index := range slice {
@@ -71,7 +71,7 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) (ended bool) {
 		if w := &e.claims[index].waiting; w.opened {
 			s.idleAt = 0
 			if w.votes < committee.Slots && !e.quietForLong(w) {
-				e.calls.voting++
+				e.calls.voting = append(e.calls.voting, index)
 			}
 		} else if index >= e.nextAhead {
 			s.unprepared++
