@@ -114,13 +114,25 @@ func Covered(valid []uint64, listed, spot Samples) Samples {
 	}
 	var covered Samples
 	for sample := range listed.Each() {
-		from := (sample + puzzle.Samples - SecondWindow + 1) % puzzle.Samples * secondSlotsASample
-		word, shift := from/64, from%64
-		if bits.OnesCount64(valid[word]>>shift|valid[(word+1)%len(valid)]<<(64-shift)) >= SecondNeed {
+		if secondVotesOn(valid, sample) >= SecondNeed {
 			covered = covered.Union(Only(sample))
 		}
 	}
 	return covered
+}
+
+// SecondLacks returns the most votes that a second committee still lacks on any of some samples.
+func SecondLacks(valid []uint64, among Samples) (most int) {
+	for sample := range among.Each() {
+		most = max(most, SecondNeed-secondVotesOn(valid, sample))
+	}
+	return most
+}
+
+func secondVotesOn(valid []uint64, sample int) int {
+	from := (sample + puzzle.Samples - SecondWindow + 1) % puzzle.Samples * secondSlotsASample
+	word, shift := from/64, from%64
+	return bits.OnesCount64(valid[word]>>shift | valid[(word+1)%len(valid)]<<(64-shift))
 }
 
 // coveredByFirst counts, for all samples at once, the slots that have not voted valid.

@@ -27,7 +27,7 @@ func (s *Sitting) markTheRest(ballots []*Ballot) {
 func (s *Sitting) countVotes(b *Ballot) (counted int) {
 	// Its votes can then only be refused as duplicates.
 	plain := b.plain && !s.PastMidpoint
-	cast, patience, marked := s.cast, s.patience, 0
+	cast, patience, marked, first := s.cast, s.patience, 0, b.round.Number == protocol.FirstRound
 	for i, v := range b.read {
 		switch {
 		case plain && v.usual() && !cast[v.claim()].has(v.position()):
@@ -39,11 +39,11 @@ func (s *Sitting) countVotes(b *Ballot) (counted int) {
 		}
 		counted++
 		marked += v.oneIfMarked()
-		if patience[v.claim()].spend(v.position()) {
+		if first && patience[v.claim()].spend(v.position()) || !first && s.spendSecond(v.claim()) {
 			s.touch(v.claim())
 		}
 	}
-	if b.round.Number == protocol.FirstRound {
+	if first {
 		s.counts().SlotsVoted += uint64(marked)
 	} else {
 		s.secondVotes.Add(uint64(counted))

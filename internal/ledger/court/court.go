@@ -66,8 +66,9 @@ type Court struct {
 	outputsTaken []atomic.Bool
 	// cast has the positions of its first committee that have voted.
 	cast []firstBits
-	// patience is for Apply alone.
-	patience []patience
+	// patience and secondPatience are for Apply alone.
+	patience       []patience
+	secondPatience []uint8
 	// openedBits has a bit for each claim, set after its openedAt. Unlike claims, it fits the nearest caches.
 	openedBits []atomic.Uint64
 	// keys has each validator's key for the first round.
@@ -93,20 +94,21 @@ func New(config Config) *Court {
 	claims, validators := len(config.Claims), config.Table.Len()
 	c := &Court{
 		network: config.Network, table: config.Table, publish: config.Publish,
-		rounds:       [2]*vote.Round{vote.NewRound(config.Epoch, protocol.FirstRound), vote.NewRound(config.Epoch, protocol.SecondRound)},
-		claims:       makeWritten[claim](claims),
-		dockets:      make([]docket, claims),
-		outputs:      make([]vote.Outputs, claims),
-		outputsTaken: make([]atomic.Bool, claims),
-		cast:         makeWritten[firstBits](claims),
-		patience:     slices.Repeat([]patience{mostPatience}, claims),
-		statuses:     makeWritten[atomic.Pointer[status]](claims),
-		openedBits:   make([]atomic.Uint64, claims/64+1),
-		keys:         make([]vote.Key, validators),
-		voters:       makeWritten[voter](validators),
-		ballots:      newLoggedBallots(validators),
-		late:         make([]lateVotes, claims),
-		changes:      undo.NewLog(undoneVotes),
+		rounds:         [2]*vote.Round{vote.NewRound(config.Epoch, protocol.FirstRound), vote.NewRound(config.Epoch, protocol.SecondRound)},
+		claims:         makeWritten[claim](claims),
+		dockets:        make([]docket, claims),
+		outputs:        make([]vote.Outputs, claims),
+		outputsTaken:   make([]atomic.Bool, claims),
+		cast:           makeWritten[firstBits](claims),
+		patience:       slices.Repeat([]patience{mostPatience}, claims),
+		secondPatience: make([]uint8, claims),
+		statuses:       makeWritten[atomic.Pointer[status]](claims),
+		openedBits:     make([]atomic.Uint64, claims/64+1),
+		keys:           make([]vote.Key, validators),
+		voters:         makeWritten[voter](validators),
+		ballots:        newLoggedBallots(validators),
+		late:           make([]lateVotes, claims),
+		changes:        undo.NewLog(undoneVotes),
 	}
 	unopened := new(vote.Outputs)
 	for i, sealed := range config.Claims {

@@ -13,8 +13,13 @@ import (
 // These functions ask for what will be needed next, so that the misses overlap. journal/counting.md has the gains.
 
 func (c *Court) fetchCast(b *Ballot) {
-	if b.round.Number == protocol.SecondRound {
+	if b.round.Number == protocol.SecondRound && len(c.statuses) > 0 {
 		c.fetchCalls(b)
+		for _, v := range b.read {
+			if second := c.status(v.claim()).second; second != nil {
+				prefetch.Of(&second.cast)
+			}
+		}
 	}
 	if !b.plain {
 		return
@@ -24,25 +29,20 @@ func (c *Court) fetchCast(b *Ballot) {
 	}
 }
 
-// fetchCalls takes a ballot of the second round.
+// fetchCalls takes a ballot of the second round, and asks for its claims' calls. Each is three pointers away, so it takes each step for all before the next.
 func (c *Court) fetchCalls(b *Ballot) {
-	c.fetchSecondCommittees(len(b.read), func(i int) uint32 { return b.read[i].claim() })
-}
-
-// fetchSecondCommittees asks for those of some claims. Each is three pointers away, so it takes each step for all before the next.
-func (c *Court) fetchSecondCommittees(claims int, claim func(i int) uint32) {
 	if len(c.statuses) == 0 {
 		return
 	}
-	for i := range claims {
-		prefetch.Of(&c.statuses[claim(i)])
+	for _, v := range b.read {
+		prefetch.Of(&c.statuses[v.claim()])
 	}
-	for i := range claims {
-		prefetch.Whole(c.status(claim(i)))
+	for _, v := range b.read {
+		prefetch.Of(&c.status(v.claim()).second)
 	}
-	for i := range claims {
-		if second := c.status(claim(i)).second; second != nil {
-			prefetch.Whole(second)
+	for _, v := range b.read {
+		if second := c.status(v.claim()).second; second != nil {
+			prefetch.Of(second)
 		}
 	}
 }

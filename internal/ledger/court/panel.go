@@ -148,9 +148,14 @@ func (p panel) covered(by *covering, listed vote.Samples) vote.Samples {
 	if !p.marked() {
 		return vote.Samples{}
 	}
-	var words [len(secondBits{})]uint64
+	words := p.validWords(by)
+	return vote.Covered(words[:len(p.cast)], listed, by.spot)
+}
+
+// validWords returns the positions whose valid votes count towards a cover.
+func (p panel) validWords(by *covering) (words [len(secondBits{})]uint64) {
 	for i := range p.cast {
 		words[i] = by.Word(i) & p.cast[i].Load() &^ p.invalid[i].Load()
 	}
-	return vote.Covered(words[:len(p.cast)], listed, by.spot)
+	return words
 }

@@ -49,13 +49,33 @@ func (o *outlook) patience(first panel, by *covering) patience {
 	return patience{uint8(max(lacking, 1)), uint8(from)}
 }
 
-// votesToCover returns a number of votes, such that fewer leave some sample uncovered.
+// secondPatience returns a number of second votes, such that fewer leave some sample uncovered while no first vote comes.
+func (o *outlook) secondPatience(by *covering) uint8 {
+	if o.second == nil || o.votesToCover(by.spot) == math.MaxUint8 {
+		return math.MaxUint8
+	}
+	valid := o.second.panel().validWords(by)
+	return uint8(max(vote.SecondLacks(valid[:], o.uncovered), 1))
+}
+
+func (s *Sitting) setPatience(claim uint32, o *outlook) {
+	by := s.coveringOf(claim)
+	s.patience[claim], s.secondPatience[claim] = o.patience(s.firstPanel(claim), by), o.secondPatience(by)
+}
+
+// spendSecond is patience.spend for a vote of the second round. The count wraps around until the claim is reviewed.
+func (c *Court) spendSecond(claim uint32) (spent bool) {
+	c.secondPatience[claim]--
+	return c.secondPatience[claim] == 0
+}
+
+// votesToCover returns a number of first votes, such that fewer leave some sample uncovered.
 func (o *outlook) votesToCover(spot vote.Samples) int {
 	switch {
 	case o.final(), !o.uncovered.Within(spot.Union(o.disputed)).Empty():
 		return math.MaxUint8 // only keepers can change that
 	case o.second != nil:
-		return (o.uncovered.Len() + vote.SecondWindow - 1) / vote.SecondWindow
+		return 1 // second votes, which have a patience of their own, may have covered the rest
 	}
 	return (o.uncovered.Len() + vote.Window - 1) / vote.Window
 }

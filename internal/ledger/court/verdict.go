@@ -84,7 +84,7 @@ func (s *Sitting) hasNews(index uint32) bool {
 		return false
 	}
 	is := s.outlook(index, was)
-	s.patience[index] = is.patience(s.firstPanel(index), s.coveringOf(index))
+	s.setPatience(index, &is)
 	if is.verdict == nil {
 		return is.accepted != was.accepted || s.judge(index, &is.status, is.first) != conclusion{}
 	}
@@ -113,7 +113,7 @@ func (s *Sitting) review(index uint32) {
 	}
 	s.setStatus(index, &is)
 	o.status = is
-	s.patience[index] = o.patience(s.firstPanel(index), s.coveringOf(index))
+	s.setPatience(index, &o)
 }
 
 // conclusion is the substance of a fact. Its zero value means that there is none yet.

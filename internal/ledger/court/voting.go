@@ -39,6 +39,8 @@ type secondCommittee struct {
 	// calledIn is the index of the entry.
 	calledIn uint64
 	listed   vote.Samples
+	// Every reader of a vote needs those. Apply writes the rest all the time, so it begins on the next cache line.
+	_ [32]byte
 	// cast and invalid are by position, and lateValid by slot.
 	cast, invalid, lateValid secondBits
 }
