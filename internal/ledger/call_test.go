@@ -121,6 +121,24 @@ func TestThe41stSlotOfASecondCommitteeCoversASample(t *testing.T) {
 	equal(t, "slots owed and done", tr.secondSlots(), [2]uint64{41, 41})
 }
 
+// A claim is looked at only once enough votes have come that one could have been the last.
+func TestACalledClaimIsAcceptedWithTheVeryVoteThatCoversIt(t *testing.T) {
+	tr := calledTrial(t, 1)
+	busy, _ := tr.checkers()
+	for _, s := range busy[:41] {
+		tr.wantFacts()
+		s.cast(tr.right())
+	}
+	tr.wantFacts(accepted)
+
+	tr = calledTrial(t, 1)
+	for _, v := range tr.validators {
+		tr.cast([]*ledgertest.Host{v}, first, tr.right())
+		cover := tr.Open().Cover(0, 1)
+		equal(t, "accepted", tr.Open().Summary().GetCounts().GetAccepted() == 1, cover.Uncovered.Empty())
+	}
+}
+
 func TestASecondCommitteeHasNoVoteBeforeItsCallOrAfterItsDeadline(t *testing.T) {
 	tr := openTrial(t, score)
 	v := tr.validators[0]
