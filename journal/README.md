@@ -27,8 +27,8 @@ the present, and [experiments/](../experiments/README.md) has the designs that l
 | [Short pages of facts](short-pages-of-facts.md) | A keeper that is a moment behind fills its page, and no longer costs a reader a second. |
 | [One way to confirm](one-confirm.md) | One function asks keepers in turn, then all, until enough agree. |
 | [One scheduler owns a call](one-scheduler.md) | One pure state machine in place of five layers of retries, and why a crowd's post waits ten times as long as designed. |
-| [Slow is not dead](slow-is-not-dead.md) | Why a crowd dials too often. A patch mends the cold start, and was not taken: starved relays did worse in one run of two. |
-| [A crowd at the servers](a-crowd-at-the-servers.md) | One loop pushes bulletins, notes get no answer, idle relays probe seldom, and what 24,000 hosts then cost. |
+| [Slow is not dead](slow-is-not-dead.md) | Why a crowd dialled too often, how a host now keeps to slow paths, and where overload still feeds itself. |
+| [A crowd at the servers](a-crowd-at-the-servers.md) | One loop pushes bulletins, notes get no answer, idle relays probe seldom, what 24,000 hosts then cost, and where their last pay goes. |
 | [Two keepers pack an epoch](packed-once.md) | The others copy the files if both name the same bytes. |
 | [The operator states each server's site](stated-sites.md) | Sites travel with the list of relays, under a second signature. |
 | [Checkers](checkers.md) | Stateless machines run a keeper's samples: who lists them, what is done about a slow or wrong one, and what eight gain. |

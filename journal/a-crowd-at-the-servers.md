@@ -120,6 +120,61 @@ No change on this page was timed by itself on the idle machine. The host's strea
 
 1,200 hosts share a core, so the last begins its work about 0.1 s after the first, which a lone host does not. A swarm now asks the kernel when the challenge reached a host's socket, and counts that host's work from then. `bench/crowd/version-6.patch` gives the earlier release the same. With 1,200 hosts and 30 s of work, that took the loss to a late challenge from 0.34% to 0.11%, in one run each. Notes still leave when the swarm gets round to them.
 
+## Where the last pay goes
+
+With [the dials mended](slow-is-not-dead.md#what-was-built), the crowd lost 0.165 and 0.138%, and the worst host 0.6 and 0.4%. No note was lost. In those two runs, which had a window of 20 s, each program noted when the challenge and the notes passed it. These are the second's.
+
+| ms from `work_at`, or from `seal_at` | 1% | half | 90% | 99% |
+| --- | --- | --- | --- | --- |
+| a relay has the challenge | 7 | 8 | 14 | 14 |
+| it has written it to a host's home stream | 10 | 65 | 113 | 167 |
+| it is in the host's socket | 9 | 64 | 107 | 132 |
+| the last note is planned | -299 | -209 | -142 | -102 |
+| it has left the swarm | -294 | -182 | -107 | -79 |
+| a relay passes a copy of either note on | -908 | -434 | -55 | -19 |
+| a keeper has that | -908 | -433 | -31 | 36 |
+
+0.1% is 60 ms. The baseline allows 25 ms for the challenge and 175 for the margin.
+
+- **The servers cost 40 ms.** A write takes a relay about 20 µs on that machine, and each core has 6,000 home streams. On another, two thirds of a write's time were the kernel's.
+- **The margin costs 34 ms.** A host's quickest post took 79 ms, where the baseline allows 50.
+- **The rig costs nothing by itself.** Its notes leave 27 ms late, and the report books that as a late challenge.
+
+**Relays tell the heaviest hosts first.** A host loses pay in proportion to its weight, so that order loses the least. By arithmetic the mean place of a unit of weight moves from a half of the list to a third with these weights, and to a seventh with lognormal ones of σ = 1.5. The loss to a late challenge fell from 0.141 and 0.111% to 0.072 and 0.090. The smallest hosts are now always last, where some were last by chance. And a stream with no host no longer goes ahead of one with weight.
+
+**A narrower margin failed.** A post's time covers a note's way, so [we tried](../experiments/narrower-notes) 100 ms and one post in place of one and a half. To make room, a crowd's second copies left 50 ms later. In a model of four cores that serve in order, the two took the crowd's loss from 0.05 to 0.11% down to 0.03 to 0.04. On the real programs they lost 0.171 and 0.168% by late notes, and the worst host 1.3%. The model has no keepers, whose last copies already came after the seal, and no relay that waits for a core. We did not try either change alone.
+
+That model was to replace `TestKnownIssueACrowdAtTheSealCostsPay`, whose mock holds every note of the last 2 s past the seal, so that no design can pass. A second reader found it less strict, and it had just misled us. So the old test stays.
+
+### A slow relay widened the margin
+
+A model tester had one relay hold each claim for just under the time after which a copy leaves. Its hosts took that for the way of a note, sent theirs 6 s early, and lost a tenth of their pay.
+
+| option | verdict |
+| --- | --- |
+| Bound the margin by the quickest reading of the clocks | It must allow for the log, so 0.4% would still be lost. |
+| Alternate the paths | A path that has just frozen would get the next post. |
+| **After a claim that took 250 ms longer than a reading, send the next by all paths** | Chosen. A relay can still cost its hosts 0.6%, as in a small network. |
+
+## The freeze
+
+Among 100,000 hosts keepers stood idle for 1.2 s of the 3.1 before the freeze. A round of notes took 8,192 hosts, and each with one straggler cost a commit. A round now takes 8,192 notes that are wanted. A keeper also checks a host's lower note only if the higher does not do, which saves two of a host's 16 or so signatures after the seal. Among 24,000 hosts neither shows: the freeze took 1.0 s before and after.
+
+## What stands in the way of the other goals
+
+These are shares of keepers' CPU from the seal until final, for 12,000 hosts on a Xeon.
+
+| checking and reading entries | applying them | notes | taking posts in, with their unsealing | relays' connections | links and the log | witnessing proofs | samples | the collector |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16% | 11% | 12% | 14% | 5% | 13% | 3% | 4% | 5% |
+
+- **A third of the time is out of this rig's reach.** From the seal until final its hosts need 3.4 s of their 20 cores, and relays 4 s of their four. The goal is 2.6 s.
+- **Signatures** were 29% of that stage in a run of 6,000 hosts, and are in batches already. Caching decompressed keys would save about 4% of it, and needs a batch equation of our own.
+- **A standing in the bulletin** would save relays two of their five or six calls a host after the seal, but keepers, who are the limit, under 5%.
+- **Without hosts** keepers take 0.3 of a core, which is a quarter of their figure. Another quarter is the archive and the observer's read-back.
+
+Neither idea was built.
+
 ## Not done
 
 **An outage just after the challenge still restarts the work.** In that test three of five keepers die as they apply the challenge. A host whose streams all went to those three has not heard it, and cannot open another stream while no majority signs the time. It would lose the whole outage, or a tenth of its pay. Only that host knows, and one of version 6 cannot say. The restart costs nobody pay, so the rule stays.

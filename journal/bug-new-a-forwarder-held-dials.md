@@ -19,3 +19,5 @@
 **Tests.** `TestAClientIsBackSoonAfterAnOutageInWhichAForwarderAcceptedItsDials` is served 1 s after outages of 20 to 56 s. For the first it was 14.5 s. `TestAClientFindsTheOneServerThatIsBackBehindItsForwarder` has the turns.
 
 **Seed 10 is not shown to pass.** It was played once with the fix and once without, side by side on four cores. Both failed in epoch 1, where 136 and 160 honest claims were not accepted. That was not traced.
+
+**Later.** A relay now closes a dial on which nothing has come in 3 s (`TestARelaySoonRepeatsADialThatAForwarderHasLost`). It asks for the notices that a keeper sends while a handshake is in its queue, so a busy keeper still gets 10 s.

@@ -38,6 +38,8 @@ Our first build began work on the first bulletin. A keeper has a second signatur
 
 Polls use the same step. Under rules 6 the first word of a challenge starts the work, and two keepers then confirm the rest.
 
+**Only the challenge is taken from that word.** At first the host took the whole of the early news, and checked the challenge. A model tester had a relay name rules 4, under which no challenge is checked: hosts dropped their work for a false one, and lost 70 to 100%. With the true challenge and rules 2, they kept another layout of the tree, and their claims were abandoned. Our first mend listed the rules that a word may name, which would have left every other field open. The client now builds the answer from the confirmed epoch of the same attempt. A host that has not heard of that attempt waits for the second signature.
+
 ## Wrong guesses
 
 - **Streams began once a look-up had shown rules 7.** A host that started just before the challenge was deaf for two round trips, and lost 0.5%. Trusting the first answer made that 1.5%. Streams now open beside the first look-up.
