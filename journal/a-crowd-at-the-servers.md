@@ -158,7 +158,7 @@ A model tester had one relay hold each claim for just under the time after which
 
 ## The freeze
 
-Among 100,000 hosts keepers stood idle for 1.2 s of the 3.1 before the freeze. A round of notes took 8,192 hosts, and each with one straggler cost a commit. A round now takes 8,192 notes that are wanted. A keeper also checks a host's lower note only if the higher does not do, which saves two of a host's 16 or so signatures after the seal. Among 24,000 hosts neither shows: the freeze took 1.0 s before and after.
+Among 100,000 hosts keepers stood idle for 1.2 s of the 3.1 before the freeze. A round of notes took 8,192 hosts, and each with one straggler cost a commit. A round now takes 8,192 notes that are wanted. A keeper also checks a host's lower note only if the higher does not do, which saves two of a host's 16 or so signatures after the seal. Among 24,000 hosts neither shows: the freeze took 1.0 s before and after. **Nor did the 100,000 gain:** it took 3.2 and 4.1 s, on other machines than before. One goroutine of each keeper is then the limit. It took 1.5 s to sort notes in and 1.3 s to choose them, partly since our first build kept the unwanted ones and asked about each four times. They are now dropped, which was not timed.
 
 ## What stands in the way of the other goals
 

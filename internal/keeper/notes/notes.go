@@ -172,7 +172,7 @@ func (own *held) place(claim *pb.Claim, now int64) (contested []*pb.Claim) {
 }
 
 // check verifies notes that have been taken from their places, and keeps each host's highest.
-func (h *Holder) check(view *ledger.View, claims []*pb.Claim) {
+func (h *Holder) check(view *ledger.View, claims []*pb.Claim) (allValid bool) {
 	errs := view.Verifier().VerifyNotes(claims)
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -181,6 +181,7 @@ func (h *Holder) check(view *ledger.View, claims []*pb.Claim) {
 			h.hosts[protocol.Key(claim.GetHost())].keep(claim)
 		}
 	}
+	return cmp.Or(errs...) == nil
 }
 
 // highestFirst gives ties to the lowest root, so that all keepers keep the same notes.
@@ -226,7 +227,9 @@ func (h *Holder) Best(view *ledger.View, sealAt int64, hosts []protocol.Key) (be
 	for range protocol.NotesAKeeper {
 		var unchecked []*pb.Claim
 		h.each(view, sealAt, hosts, func(own *held) { unchecked = own.takeRival(unchecked, isWanted) })
-		h.check(view, unchecked)
+		if allValid := h.check(view, unchecked); allValid {
+			break
+		}
 	}
 	h.each(view, sealAt, hosts, func(own *held) {
 		if at := slices.IndexFunc(own.valid, isWanted); at >= 0 {
@@ -236,13 +239,16 @@ func (h *Holder) Best(view *ledger.View, sealAt int64, hosts []protocol.Key) (be
 	return best
 }
 
-// takeRival moves the highest unchecked note that is wanted to a list, unless a valid one that is wanted is higher.
+// takeRival moves the highest unchecked note that is wanted to a list, unless a valid one that is wanted is higher. It drops the unwanted ones above it.
 func (own *held) takeRival(list []*pb.Claim, isWanted func(*pb.Claim) bool) []*pb.Claim {
 	slices.SortFunc(own.unchecked, highestFirst)
-	for at, rival := range own.unchecked {
-		beats := func(valid *pb.Claim) bool { return highestFirst(valid, rival) < 0 && isWanted(valid) }
-		if !slices.ContainsFunc(own.valid, beats) && isWanted(rival) {
-			own.unchecked = slices.Delete(own.unchecked, at, at+1)
+	for len(own.unchecked) > 0 {
+		rival := own.unchecked[0]
+		if slices.ContainsFunc(own.valid, func(valid *pb.Claim) bool { return highestFirst(valid, rival) < 0 && isWanted(valid) }) {
+			break
+		}
+		own.unchecked = own.unchecked[1:]
+		if isWanted(rival) {
 			return append(list, rival)
 		}
 	}
