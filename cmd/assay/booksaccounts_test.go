@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -226,6 +227,23 @@ func TestBooksContinueAcrossGoingLive(t *testing.T) {
 	expectBooks(t, c, one)
 	expectBooks(t, c, two)
 	expectOn(t, c, booksCommand(), 0, ",host-3,,0,0,100000,0,", "--month", first, "--csv")
+}
+
+func TestALongReadSaysHowFarItIs(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var said strings.Builder
+		cmd := booksCommand()
+		cmd.SetErr(&said)
+		progress := (&epochSpan{first: 11, last: 58}).showProgress(cmd)
+		progress(16)
+		time.Sleep(progressPause)
+		progress(16)
+		progress(16)
+		if said.String() != "Read 32 of 48 epochs.\n" {
+			t.Errorf("it says %q", &said)
+		}
+	})
 }
 
 func TestDatesAreReadInTheirZone(t *testing.T) {

@@ -2,13 +2,16 @@ package main
 
 import (
 	"encoding/hex"
+	"fmt"
 	"math"
 	"strings"
 	"sync"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -63,10 +66,34 @@ func TestCreditingItsLossesPaysEachHostAsIfThereHadBeenNoOutage(t *testing.T) {
 	}
 }
 
+func TestAMachinesLossIsCreditedToItsOwnerAndTheirBooksAddUp(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	acme, machine := c.NewHost("acme"), c.Hosts[3]
+	openAccount(t, c, "acme", "acme", fmt.Sprint(10*ledgertest.Funds))
+	drafter, err := owner.NewDrafter(t.Context(), c.Client, "acme")
+	noError(t, err)
+	order, err := drafter.Adopt(t.Context(), c.Operator.Approve(machine.Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()})), "", 5*ledgertest.Funds)
+	noError(t, err)
+	_, err = owner.Send(t.Context(), c.Client, acme.OwnerOrder(order))
+	noError(t, err)
+	c.Play()
+	playWith(c, c.Hosts[:3]...)
+	file := expectOn(t, c, lossesCommand(), 0, ",acme,2864,yes,", "--from", "2", "--to", "2", "--csv")
+	expectOn(t, c, creditCommand(), 0, "1 credited now", "--id", "outage", "--csv", fileHolding(t, file))
+	expectOn(t, c, hostCommand(), 0, "its earnings go to its owner", "status", "--dir", folderOf(t, machine))
+	c.Play()
+
+	accounts := accountBooks(t, c, "--month", monthOfEpoch(t, c, 3))
+	expectBooks(t, c, accounts)
+	expectOn(t, c, booksCommand(), 0, fmt.Sprintf("%x,0,%d,0,0,0,5016,-500,0,%d,-4516,", acme.Public(), uint64(ledgertest.Funds), uint64(4*ledgertest.Funds)), "--csv")
+}
+
 func TestAFileOfLossesPaysOwnersAndKeepsNamesAsText(t *testing.T) {
 	t.Parallel()
-	owner, machine, forgotten := numberedKey(1), numberedKey(2), numberedKey(3)
-	accounts := []*pb.Account{{Key: owner, Name: "=owner"}, {Key: machine, Name: "-rig", Owner: owner}}
+	payee, machine, forgotten := numberedKey(1), numberedKey(2), numberedKey(3)
+	accounts := []*pb.Account{{Key: payee, Name: "=owner"}, {Key: machine, Name: "-rig", Owner: payee}}
 	losses := []explain.IncidentLoss{{Key: machine, Unclaimed: 5, LaterWeight: 2}, {Key: forgotten, Votes: 7}}
 	var file strings.Builder
 	cmd := lossesCommand()
@@ -74,7 +101,7 @@ func TestAFileOfLossesPaysOwnersAndKeepsNamesAsText(t *testing.T) {
 	noError(t, listing[explain.IncidentLoss, lossRow]{flatten: lossRowsFor(accounts)}.printAll(cmd, listFormat{new(false), new(true)}, losses))
 	rows, _, err := weights.ReadAmounts(strings.NewReader(file.String()), false, nil)
 	noError(t, err)
-	if !strings.Contains(file.String(), hex.EncodeToString(owner)+",'=owner,7,yes,'-rig,") || len(rows) != 2 || !rows[0].Earnings || rows[1].Amount != 7 {
+	if !strings.Contains(file.String(), hex.EncodeToString(payee)+",'=owner,7,yes,'-rig,") || len(rows) != 2 || !rows[0].Earnings || rows[1].Amount != 7 {
 		t.Errorf("the file\n%sreads as %+v", &file, rows)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/flood"
+	"kestrelgrid.example/assay/internal/record/period"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/speakers"
@@ -127,6 +128,9 @@ func TestReadersGetWhatKeepersGive(t *testing.T) {
 		t.Errorf("the feed ends with %v, and the books are %v", last.FeedItem, books)
 	}
 	get(reader.ListOrders(ctx, new(pb.ListOrdersRequest)))
+	if books := get(period.Close(ctx, period.Keepers{Client: reader.Client}, 1, 1, func(uint64) {})); len(books.Accounts) != len(n.Hosts) {
+		t.Errorf("the books have the accounts %+v", books.Accounts)
+	}
 	credit := &pb.Order{Id: "recalled", Epoch: 2, Transfers: []*pb.Transfer{{Host: n.Hosts[0].Public(), Credit: 1}}}
 	get(reader.PostOrder(ctx, &pb.PostOrderRequest{Order: n.Operator.Order(credit)}))
 	if recall := (&pb.OrderRecall{Id: credit.GetId(), ContentHash: protocol.OrderContentHash(credit)}); !get(reader.PostOrder(ctx, &pb.PostOrderRequest{Recall: recall})).GetRepeated() {
