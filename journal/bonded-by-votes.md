@@ -124,3 +124,5 @@ While those markets still sought the new fields, they ran on to seed 15, where t
 At 400 ms a unit, a keeper that had drawn a secret sample needed 4 s for its spot sample, and others stood in after 1 s. Those that had drawn none ruled first, and the first keeper's job was cancelled. A tester counted 0.97 secret samples a claim in place of 2, and none at all in 35 light claims, where 17 were due.
 
 Now a spot sample is left to each keeper for as long as the most secret samples that it can have drawn take. A job that has some also runs to its end, so that it shows a bug even if it loses that race. That alone would not do: the claim would pass, and with no finding on the record no other keeper would learn of the bug.
+
+The same script then counted 2.00 a claim, and 16 in the light ones. Our first bound on that wait, a fifth of the window, was too short for its window of 12 s, and gave 1.82 and 6. The bound is now half the window, so a claim whose secret samples take longer can still be outrun.
