@@ -45,6 +45,19 @@ A lease would move that wait into the far keeper's commits. It was not built, si
 
 The keepers' simulation found two. A post that was in an uncommitted block counted as passed over, once older blocks were committed. And a leader that had just restarted was judged by its last run's steady beats.
 
+Seed 176 at 079f3c561 found a third. One of four keepers took a snapshot for 4 s of the handover, and the first blocks could not commit without it. The leader then sent it those offers again, with stamps over 5 s old.
+It refused them, as it must, or a leader could hold time still. But it counted every flaw in an offer as one that no link explains, and so named the leader, and would have passed it over for 10 minutes. The record was never at risk.
+The 3 s of prompt beats did not help: the beats had been prompt, and a keeper that has stored nothing sees no stall. The handover is not needed either. Lost offers do the same, and so does a jam that ends over 3 s before the view.
+
+| option | verdict |
+| --- | --- |
+| Excuse it in the checker | No: the alert tells the operator to replace a sound keeper. |
+| Never blame an old stamp | A leader that holds time still would go unnamed. |
+| Count a resent offer as a hitch | A hitch is forgotten after 3 s, and the refusal lasts for the view. |
+| Blame an old stamp only if no beat had told of its block, and the beats have been prompt from 3 s before it came | Chosen. Refusals and complaints are as they were. A liar can escape the name by a beat, as it could by a late one, and is still replaced. |
+
+`TestAnOfferThatCameLateDeposesNoLeader` plays the loss and the jam, and both fail without the mend.
+
 ## Liars on real processes
 
 The faulty build lays one file over the engine (`internal/lab/testnet/planted/testdata/liar.go`). Six keepers carry 110 hosts, and the checkers judge the clients' record and a payout.

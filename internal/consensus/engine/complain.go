@@ -270,7 +270,9 @@ func (n *Node) isToBlame(leader *link) bool {
 		isOffered := n.isTaken(p.Item) || len(v.waiting) > 0
 		return p.reminded != nil && !p.isLarge() && !isOffered && max(p.reminded.tick, v.enteredTick)+second < v.committedTick
 	}
-	isPlain := n.self.standing == Current && slices.ContainsFunc(n.pool.items, isPassedOver) || v.grievance != "" && v.grievance == v.refusal
+	isExcused := v.refusal == oldStamps && v.refused.mayHaveComeLate(leader)
+	isFlawed := v.grievance != "" && v.grievance == v.refusal && !isExcused
+	isPlain := n.self.standing == Current && slices.ContainsFunc(n.pool.items, isPassedOver) || isFlawed
 	return isPlain && leader != n.self && n.isFitToLead(leader) && n.ticks-leader.hitchTick > steadyTicks
 }
 

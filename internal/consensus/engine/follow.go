@@ -13,6 +13,8 @@ const (
 	maxOffers = 2 * windowBlocks
 	// A stamp must not be from more than lateSeconds before its offer came. A leader could otherwise hold time still.
 	lateSeconds = 3
+	// oldStamps is the one flaw that a sound leader's offer can gain on its way.
+	oldStamps = "its stamps are behind the keepers' clocks"
 )
 
 // offer is an Offer whose signature and links have been checked.
@@ -22,6 +24,13 @@ type offer struct {
 	checked  voting.Checked
 	earliest recordtime.Reading
 	cameTick int64
+	// isResent is set if a beat of the leader's told of the block before the offer came.
+	isResent bool
+}
+
+// mayHaveComeLate reports whether the offer was resent, or the leader has had a hitch since shortly before it came.
+func (o *offer) mayHaveComeLate(leader *link) bool {
+	return o.isResent || o.cameTick-leader.hitchTick <= steadyTicks
 }
 
 func (n *Node) takeOffer(from *link, m *Offer) {
@@ -41,7 +50,7 @@ func (n *Node) takeOffer(from *link, m *Offer) {
 	if !ok {
 		return
 	}
-	o.checked = checked
+	o.checked, o.isResent = checked, from.beat.Offered >= vote.Block.Index
 	n.compareOffer(checked)
 	if len(m.Closing) > 0 {
 		n.fetching.keep(NewItem(Closing, m.Closing))
@@ -94,7 +103,7 @@ func (n *Node) takeBlocks() {
 		if n.mayBeEarly(o) {
 			return
 		}
-		v.refusal, v.refusedAt = n.findFlaw(o), n.state.Tip
+		v.refusal, v.refused, v.refusedAt = n.findFlaw(o), o, n.state.Tip
 		if v.refusal != "" || !n.chain.holds(o.Parent) || n.countAtHand(o.stretch) < len(o.steps) || !n.mayClose(o) || !n.chargeLeader(o) {
 			return
 		}
@@ -131,7 +140,7 @@ func (n *Node) findFlaw(o *offer) string {
 	case closes:
 		return ""
 	case n.time.Predates(last.Stamp, o.earliest): // guard: block-stamp-is-old
-		return "its stamps are behind the keepers' clocks"
+		return oldStamps
 	case last.Stamp > parent.Stamp && !n.believes(last.Stamp): // guard: block-stamp-ahead
 		return "its stamps are ahead of the keepers' clocks"
 	}

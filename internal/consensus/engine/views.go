@@ -17,8 +17,9 @@ type view struct {
 	opening *voting.Justified
 	// waiting are the leader's offers that the node has yet to take. taken are the latest of the rest, oldest first.
 	waiting, taken []*offer
-	// refusal is what was wrong with the offer that follows the tip refusedAt.
+	// refusal is what was wrong with the offer refused, which follows the tip refusedAt.
 	refusal   string
+	refused   *offer
 	refusedAt voting.Point
 	// grudge is a reason to complain that lasts for the view. grievance is the present reason, or empty.
 	grudge, grievance string
