@@ -40,3 +40,10 @@ Some of the lines were dated 2000, so they came from virtual time. Two stand-ins
 returned their recorded answer together with the error of a cancelled request. They now return the error alone. No keeper or client was at fault.
 
 `TestOneFaultyKeepersBatchOfEmptyOrdersEntersNoLog` failed once in its set-up, at a load of 160 on 32 cores: an election came just as it proposed the batch. It now waits for a leader. Its checks are the same.
+
+## A faulty follower that came to lead
+
+`TestOneFaultyKeepersRulingsStopAtItsRation` failed at a load of 280, with 69,492,702 bytes in the log against a limit of 66 MiB. The leader had fallen silent, and the test's faulty keeper was the next in line.
+That is within the promise: a leader passes on for all, so it has the ration times the number of keepers, here 320 MiB. `TestALeaderFillsNoDiskAndIsDeposed` holds it to that.
+Nothing can keep a keeper from its turn, since after three failed views even an unfit one gets it. So the faulty keeper is now the last in line, and a flood counts until its turn comes.
+The test then begins again with new keepers, and fails unless one of five floods is whole. Its batches and its limit are the same, and any excess as a follower fails it at once.

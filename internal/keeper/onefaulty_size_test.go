@@ -103,16 +103,46 @@ func TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory(t *testing.T) {
 	}
 }
 
-// It runs alone, since its entries starve the keepers of other tests, and each new leader has a ration to give.
+// It runs alone, since its entries starve the keepers of other tests.
+// The ration is a follower's, and a leader has five. So a flood counts only until the faulty keeper's turn to lead, and one flood must end before that.
 func TestOneFaultyKeepersRulingsStopAtItsRation(t *testing.T) {
 	testmode.Full(t)
-	f := startOneFaulty(t)
+	const floods = 5
+	for range floods {
+		var isWhole bool
+		passed := t.Run("flood", func(t *testing.T) { isWhole = floodAsFollower(t) })
+		if isWhole || !passed {
+			return
+		}
+	}
+	t.Errorf("the faulty keeper's turn to lead came in each of %d floods", floods)
+}
+
+// floodAsFollower has the last keeper in line propose more than its ration. It returns false if that keeper's turn to lead came first.
+func floodAsFollower(t *testing.T) (isWhole bool) {
 	// A smaller batch could go in a plea. Under the race detector, a larger one stalls the leader into an election.
 	const batches, batchBytes, rationBytes, refillBytes = 39, 2 << 20, 64 << 20, 2 << 20
+	const viewsToItsTurn = 4
+	f := startOneFaulty(t)
+	first := f.Leader()
+	f.id = (first.GetKeeper()-1+viewsToItsTurn)%5 + 1
 	for i := range uint32(batches) {
 		f.propose(f.batch(rulingCommand(&pb.Ruling{Keeper: f.id, Claim: i, Clean: make([]byte, batchBytes)})))
-		if size := f.loggedBytes(i); size > rationBytes+refillBytes {
+		size := f.loggedBytes(i)
+		if f.latestTerm() >= first.GetTerm()+viewsToItsTurn {
+			t.Logf("its turn came at batch %d", i)
+			return false
+		}
+		if size > rationBytes+refillBytes {
 			t.Fatalf("the log took %d bytes of one keeper's malformed rulings", size)
 		}
 	}
+	return true
+}
+
+func (f *oneFaulty) latestTerm() (term uint64) {
+	for _, runner := range f.runners.Range {
+		term = max(term, runner.(keeper.Replica).Status().Term)
+	}
+	return term
 }
