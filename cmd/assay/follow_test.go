@@ -110,7 +110,10 @@ func TestAFeedFromNowHasWhatHappensBeforeItsFirstAnswer(t *testing.T) {
 	}})
 	first := make(chan string, 1)
 	go func() {
-		for page := range reader.FeedFromNow(t.Context(), 0) {
+		for page, err := range reader.FeedFromNow(t.Context(), 0) {
+			if err != nil {
+				return
+			}
 			for _, item := range page {
 				if item.GetNotice().GetLeasedUntil() > 0 {
 					first <- item.GetNotice().GetOrder()

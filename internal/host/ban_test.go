@@ -42,7 +42,9 @@ func TestAnUnbanDuringTheWorkLetsAHostWithWeightClaim(t *testing.T) {
 		banned, h := r.net.Hosts[0], r.start(0, honest)
 		r.startFrom(1, honest)
 		r.settle()
-		r.write(func() { r.net.Order(&pb.Order{Id: "ban", Bans: []*pb.Ban{{Key: banned.Public(), Reason: "a mistake"}}}) })
+		r.write(func() {
+			r.net.Order(&pb.Order{Id: "ban", Bans: []*pb.Ban{{Key: banned.Public(), Reason: "a mistake"}}})
+		})
 		h.stop()
 		r.start(0, honest) // it reads the ban
 		r.sleepUntil(r.until(working).GetWorkAt() + 3000)
