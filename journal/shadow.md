@@ -85,4 +85,11 @@ The cost is that a latecomer has full pay at once, but a newcomer's votes. Givin
 
 `ASSAY_TESTS=full go test ./internal/lab/sim -run ShadowsGoLive -first 100 -shadows 160` passed. In each schedule two files race, with cancellations and replays, beside faults, classes, leases, and either bans or payouts. The checker of excused weight had to learn of the list, and no rule had to change.
 
+The commands took these times, in three runs on 32 cores with six keepers and a backup, from the shell:
+
+| rows | `init --shadow` | `compare` | `go-live` | a repeat, once live |
+| --- | --- | --- | --- | --- |
+| 4,000 | 0.22 to 0.23 s | 0.16 to 0.20 s | 0.31 to 0.34 s | 0.16 to 0.20 s |
+| 100,000 | 2.0 to 2.4 s | 3.5 s | 5.5 to 6.0 s | 5.5 to 6.0 s |
+
 Of 60 variants of each file as people save them, none was misread. 31 read the same, and the others had other names, or were refused with the cause. Weights may have decimals, so `1.234` is read as one if another cell uses the point so, or if all cells are like it, since only proportions count.

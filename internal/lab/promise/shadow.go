@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -124,22 +125,46 @@ func checkImportedWeights(r *run, rec *record, rows []*pb.ImportRow, result *Res
 	}
 	for _, row := range rows {
 		a, name := accounts[string(row.GetHost())], r.label(row.GetHost())
-		payout, absence := rec.hosts[string(row.GetHost())].GetPayout(), a.GetAbsence()
-		result.expect(a.GetWeight() == payout.GetNextWeight(), "epoch %d: going live changes the voting weight of %s", rec.Number, name)
+		result.expect(a.GetWeight() == rec.hosts[string(a.GetKey())].GetPayout().GetNextWeight(), "epoch %d: going live changes the voting weight of %s", rec.Number, name)
 		isBanned := a.GetBan() != nil || accounts[string(a.GetOwner())].GetBan() != nil
 		onTrial := protocol.FindClass(rec.log.After.GetClasses(), a.GetClass()).GetParams().GetTrial()
-		switch scale := scales[a.GetClass()]; {
-		case isBanned || a.GetNonce() > 0:
-			result.expect(absence.GetExcusedWeight() == 0, "epoch %d: %s is banned or an owner, and has imported weight", rec.Number, name)
-		case row.GetWeight() == 0 || onTrial:
-		case paceOf(a) == 0 && absence.GetAwaitedUntil() != rec.Number+awaitedEpochs:
-			result.broken(rec.Number, "%s is absent, and is not waited for", name)
-		case scale.under > 0:
-			kept, worth := a.GetWeight()+absence.GetExcusedWeight(), min(max(scale.of(row.GetWeight()), 1), mostWeight)
-			own := a.GetWeight() + dueExcusedWeight(payout, rec.hosts[string(row.GetHost())].GetClaim())
-			// Without a payout, the epoch does not show what a lease has excused.
-			right := kept >= worth && (kept <= max(worth, own) || payout == nil)
-			result.expect(right, "epoch %d: %s is paid by a weight of %d, and its old one is worth %d", rec.Number, name, kept, worth)
+		var worth, awaitedUntil uint64
+		if row.GetWeight() > 0 && !isBanned && a.GetNonce() == 0 && !onTrial {
+			worth = 1
+			if scale := scales[a.GetClass()]; scale.under > 0 {
+				worth = min(max(scale.of(row.GetWeight()), 1), mostWeight)
+			}
+			if paceOf(a) == 0 {
+				awaitedUntil = rec.Number + awaitedEpochs
+			}
 		}
+		lacking, is := worth-min(worth, a.GetWeight()), a.GetAbsence().GetExcusedWeight()
+		least, most := ownExcusedWeight(rec, a.GetKey())
+		result.expect(max(lacking, least) <= is && is <= max(lacking, most),
+			"epoch %d: %s has an excused weight of %d, and is due from %d to %d", rec.Number, name, is, max(lacking, least), max(lacking, most))
+		result.expect(a.GetAbsence().GetAwaitedUntil() == awaitedUntil, "epoch %d: %s is waited for until epoch %d, and not %d", rec.Number, name, a.GetAbsence().GetAwaitedUntil(), awaitedUntil)
 	}
+}
+
+// ownExcusedWeight bounds what leases and pauses alone leave a key with. It all lapses once a host is no longer known, which a pace rules out.
+func ownExcusedWeight(rec *record, key []byte) (least, most uint64) {
+	if h := rec.hosts[string(key)]; h != nil {
+		due := dueExcusedWeight(h.GetPayout(), h.GetClaim())
+		return min(h.GetPayout().GetPace(), 1) * due, due
+	}
+	// A key with no payout keeps at most what it had, in the epoch's units.
+	before := rec.log.Before
+	at, found := slices.BinarySearchFunc(before.GetAccounts(), key, func(a *pb.Account, key []byte) int { return bytes.Compare(a.GetKey(), key) })
+	if !found || before.GetAccounts()[at].GetAbsence().GetExcusedWeight() == 0 {
+		return 0, 0
+	}
+	a, origin := before.GetAccounts()[at], before.GetTableOrigin()
+	if a.GetClass() != protocol.MainClass {
+		origin = protocol.FindClass(before.GetClasses(), a.GetClass()).GetTableOrigin()
+	}
+	class := rec.classes[a.GetClass()]
+	if class == nil || origin.GetParams().GetPuzzle() != class.summary.GetParams().GetPuzzle() {
+		return 0, mostWeight
+	}
+	return 0, class.conversion(origin.GetParams())(a.GetAbsence().GetExcusedWeight())
 }
