@@ -72,6 +72,34 @@ A faulty leader was once seen to keep one sound follower out of service, which i
 
 The first two were regressions: polls had brought the time and the balance for free. Four storms with hosts of both versions kept 4,143 confirmed orders and 14,925 verdicts, and none of 105 padded claims was paid. The tester did not try lying servers, crowds, loss on links or real bugs in an engine. After an outage that restarted the work, hosts of both versions lost 3 to 8%, which it did not trace.
 
+## Weights, bans and shadow, at 8fdf9343e
+
+| find | outcome |
+| --- | --- |
+| `go-live` took balances with which nobody could claim, so up to two paid epochs paid nothing. | [fixed](shadow.md) |
+| Between `go-live` and its settlement, a dearer bond passed with no check, and all pay stopped. | fixed, but for an order that comes while the rows are being sent |
+| A latecomer outside the main class got 80% of its pay, not all. | fixed, by a change of the rule |
+| One absent host kept a raw weight of 2^40, which switched off the guard of `params`. | fixed, by a change of the rule |
+| A host that knew of its ban missed an unban during the work. | fixed: it looks every 25 s |
+| `follow --from now` dropped what happened before its first answer, if an epoch settled meanwhile. | fixed. The first fix replayed history for a machine whose clock is slow. |
+| `assay verify` took any text as the head beside a proof of weights. | fixed |
+| Hosts of version 6 cannot claim in a shadow. | not fixed: the guide says so |
+
+Three runs with six keepers and 75 faults lost nothing in 105 epochs, 345 bans, 310 credits and 1,863 proofs. Ten races of two files against `--cancel` went live once or not at all. It tried no bucket, browser, module or lying keeper.
+
+## Checkers, cover, costly units and paths, from 0865e17e2 on
+
+| find | outcome |
+| --- | --- |
+| A relay's unsigned early news named rules 4, whose challenge has no signature. Its hosts lost 70 to 100% of their pay. | fixed: a host takes only the challenge from them |
+| The true challenge, sent early with rules 2, made hosts build the wrong tree and lose their claims. | the same fix |
+| Unopened claims made a validator wait for its trial, and lose a fifth of its pay. | [fixed](costly-units.md) |
+| A relay that held claims for 6 s made its hosts send their last note that early, for 10 to 12%. | fixed: the next claim goes by all paths |
+| At 400 ms a unit, stand-ins ruled before a keeper's secret samples had run: none counted in 35 claims, where 17 were due. | fixed |
+| With `--rest-when-leased`, a frozen relay at the challenge costs 3 to 14%. | open. Such a host reads its standing before it works. Working first would disturb a customer, and asking by all paths would triple a crowd's calls. A count of leases in the signed news would spare the call. |
+
+The first two came from one field that nobody signed, and the test of every false field had missed them. Six runs with 1,056 faults and three wrong checkers changed no verdict in 30,927 reads, burnt no honest bond and refused all 154 fakes. Four of them had short scores or missed votes in early epochs, at a load of up to 330; trials are the likely cause, and no idle control was run. It had no lying keeper, no checker that passes everything, and no lost disk. By reading, a validator that is misled in a second committee may keep its faulty engine.
+
 ## Tests that changed
 
 Those testers also read the changes to existing tests, from the diffs. The case `ordinary_sheet_is_refused_as_a_split_number` fails by design, and `TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal` replaces it. The cases that ran the payout script have tests that run the command. The table's last part says which of their verdicts of "looser" still hold.
@@ -147,3 +175,17 @@ Three doubts came to nothing. `NoCallEndsOnOneKeepersRefusal` skips the same fiv
 | The host's guard "leaving a liar" | Gone. Hosts no longer leave or name a keeper, so their tests judge pay and clocks. |
 | `history.Witness` | It looks again only at posts with no acknowledgement. The rest are left to the final record. |
 | The upgrade tests' `expectReleasedAnswers` | It wants the same bytes from each keeper, but now waits for one that is briefly out of service. |
+
+### Checkers, weights, bans and shadow
+
+Another model read 69e14467 to cb183df5.
+
+| change | verdict | what followed |
+| --- | --- | --- |
+| `ACrowdAtTheSealCostsPay` and `HalfSilentMakesAnEpochLateOnTooFewCores` were replaced by tests that pass. | Looser: one had a lighter crowd, and the other more cores. | Both known issues are back, beside their successors. |
+| The checkers of imported weights, of a banned host's next weight and of an early unban; the limit of a virtual run | Looser. | Tightened again. |
+| Under a ban, any logged copy of a claim may be the one that counted. | Needed, and unchanged without bans. | |
+| The test of a doubtful order | Stricter. It had lowered Raft's commit, which signed votes do not read, and so failed whenever a disk had noted the order's. | |
+| No payout test adopted a host between the file and the debit any more. | A gap. | One does again. |
+
+It also tried the verifier's own pairing against the library's on 220 random signatures and 30 edge cases, agreed that [a plain look-up cannot be mended](one-keepers-word.md), and compared seven of the [replaced cases](replaced-cases.md) with their successors.
