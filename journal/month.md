@@ -20,6 +20,18 @@ Earnings are not in lines, so the two ends come from checkpoints. An export begi
 
 **Wrong guesses.** The guard against formulas in CSV put a quote before negative sums, which are `json.Number` and so strings. And the rig that ages a keeper still wrote Raft's snapshots, so its keeper no longer started.
 
+### Measured
+
+`B/timing --assay B/assay --month [--bucket]`, with one keeper and its client on three cores of a busy machine. The month is 1,488 copies of a real epoch of 4,000 hosts. Copies have no checkpoints, so the command's two parts are timed apart. They have no sweeps either, which add two lines for each machine and epoch.
+
+| part | time | peak memory |
+| --- | --- | --- |
+| the whole command, for one real epoch | 0.6 to 1.1 s | 68 MB |
+| the month's sums, from a cold disk, beside another run of the rig | 13.6, 12.1 and 12.2 s | 411 MB in the keeper |
+| the month's sums, from a bucket 30 ms away | 8.1, 8.0 and 8.3 s | 502 MB in the keeper |
+
+The command keeps one row an account, however many epochs it reads. Its memory over a whole month was not measured, and nor was `--from-backup`, which decodes every record on one core.
+
 ## Losses
 
 `explain` measures an epoch against the host's weight. But an absence lowers that weight, so each further epoch shows less, and the slow return shows only in later epochs.

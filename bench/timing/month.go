@@ -31,11 +31,13 @@ func timeMonth(dir string, results *table) {
 	one := must(source.SumLines(ctx, 1, 1, func(uint64) {}))
 	m.stop()
 	m.age(monthEpochs)
-	if *inBucket {
-		m.moveToBucket(monthEpochs)
-	}
 	m.start()
 	m.awaitStatementIndex(monthEpochs)
+	if *inBucket {
+		m.stop()
+		m.moveToBucket(monthEpochs)
+		m.start()
+	}
 	for _, run := range []string{"first", "second", "third"} {
 		m.evict()
 		m.once("the sums of 1,488 epochs, cold, "+run, func() {
