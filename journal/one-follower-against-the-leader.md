@@ -33,4 +33,17 @@ The rule that such a follower lags came from [Raft](bug-27b-ready-but-cut-off.md
 
 **What it costs.** Behind a link to the leader that is truly broken, hosts used to be sent elsewhere after 4 s. They now stay, and a commit and a read together take up to 1.5 s in virtual time. A leader that drips still costs its victim one wait of up to 8 s in ten minutes, if no commit is known meanwhile.
 
+## What the random schedules now catch
+
+Each mend was taken out again, and schedules of six keepers were played from seed 0.
+
+| without the mend of | caught |
+| --- | --- |
+| a false time for the liar's disk; a grievance that fails `/readyz` | at seeds 60 and 96 |
+| a false count after a restart; stamps that are just believed; a slow source | not in 800 schedules. With every schedule a siege, at seeds 563, 331 and 36. |
+| a leader that says it receives nothing | not in 800. All its followers now serve through each other, and a script checks that it is replaced. |
+| junk that uses up the leader's ration | not tried: no schedule has 64 MiB |
+
+So these finds still have their scripts, and the random search needs some thousands of schedules for them.
+
 **Wrong guess.** We expected the new lies about clocks and holdings to find faults of their own. They found none.

@@ -786,7 +786,7 @@ Three more call the script and passed without it, which showed little: `one_keep
 | --- | --- |
 | `k17_site_lost_at_the_seal_costs_pay`, `k17_site_lost_in_a_crowd_costs_pay` | Fixed by that commit: with no stated sites, a host's paths all ended in one. The loss was about 3%, and is 0.01% or less. `TestWithNoStatedSitesPathsEndInAddressesThatSortFarApart` |
 | `k20_half_silent_makes_the_next_epoch_late` | Open, as under version 6: 15.3 s late. `TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores` |
-| `deaf_follower_pins_the_log` | Too slow on a busy machine, as under version 6. With more time than its 200 s it took 219, and the leader's log had 61 MiB beside a follower's 60. So nothing is pinned. `TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog` |
+| `deaf_follower_pins_the_log` | It [passes now](bug-98x-an-order-needed-two-ways.md#later-the-case-passes). It was too slow on a busy machine, as under version 6. With more time than its 200 s it took 219, and the leader's log had 61 MiB beside a follower's 60. So nothing is pinned. `TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog` |
 
 **Two that failed at c70ebc0b for no fault of the product.** `arm64_host_loses_its_bond_to_popcnt` builds the program for arm64 within its time limit. It ran out of time at a load over 200, and passed in 28 s the second time, when most of that build would have been cached.
 `hung_relay_costs_a_quarter` failed twice on a missing file. Its runner writes that only if a request ends between its 5,000th and 6,000th unit, and requests have up to 1,500. In the second run all four hosts had over 99.8% of a full score. A copy that writes the file at the first request past 5,000 passes.
