@@ -46,4 +46,9 @@ Each mend was taken out again, and schedules of six keepers were played from see
 
 So these finds still have their scripts, and the random search needs some thousands of schedules for them.
 
+## A follower against a sound leader
+
+One siege in about 5,000 had a sound leader replaced (seed 619570). A keeper waited up to 1 s before it fetched a missing item, if any long message was arriving. So a liar that dripped bytes, and gave small batches to single keepers, held up each such block until a sound keeper complained too.
+Small items take the urgent lane, so that wait is now only for large ones. In a script the next batch took 474 ms before, and now takes under 200. A liar can still cause the wait with a large item, if its own word makes up the majority that holds it.
+
 **Wrong guess.** We expected the new lies about clocks and holdings to find faults of their own. They found none.

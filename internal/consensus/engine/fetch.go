@@ -183,15 +183,15 @@ func (n *Node) commitThrough(index uint64) {
 // isFetchingWell reports whether the committed chain has lately grown, or had no need to.
 func (n *Node) isFetchingWell() bool { return n.ticks-n.fetching.committedTick <= second }
 
-// nextAsk returns what the node lacks most, if anything.
-func (n *Node) nextAsk() (Ask, bool) {
+// nextAsk returns what the node lacks most, if anything, and the size of those items.
+func (n *Node) nextAsk() (ask Ask, size uint64, lacks bool) {
 	var stretches []stretch
 	for _, p := range []*path{n.fetching.commit, n.fetching.base} {
 		if p == nil {
 			continue
 		}
 		if n.trace(p) == untraced {
-			return Ask{After: n.committed, Through: p.parent}, true
+			return Ask{After: n.committed, Through: p.parent}, 0, true
 		}
 		stretches = append(stretches, p.stretch)
 		break
@@ -199,12 +199,11 @@ func (n *Node) nextAsk() (Ask, bool) {
 	for _, o := range n.upcoming() {
 		stretches = append(stretches, o.stretch)
 	}
-	var ask Ask
-	var size, span uint64
+	var span uint64
 	for _, s := range stretches {
 		for _, st := range s.steps {
 			if size >= answerBytes || span > maxFetchedBytes/2 || len(ask.Items) == maxAskedItems {
-				return ask, len(ask.Items) > 0
+				return ask, size, len(ask.Items) > 0
 			}
 			span += st.Size
 			if !n.isAtHand(st.Link) {
@@ -212,7 +211,7 @@ func (n *Node) nextAsk() (Ask, bool) {
 			}
 		}
 	}
-	return ask, len(ask.Items) > 0
+	return ask, size, len(ask.Items) > 0
 }
 
 func (n *Node) tickFetching() {
@@ -226,7 +225,7 @@ func (n *Node) tickFetching() {
 	if f.open {
 		n.failAsk()
 	}
-	ask, lacks := n.nextAsk()
+	ask, size, lacks := n.nextAsk()
 	if !lacks {
 		f.failures, f.source = failures{}, n.viewLeader()
 		if f.commit == nil && f.base == nil && len(n.view.waiting) == 0 {
@@ -238,7 +237,8 @@ func (n *Node) tickFetching() {
 		if ask.Items[0] != f.missing {
 			f.missing, f.missingTick = ask.Items[0], n.ticks
 		}
-		waited, busy := n.ticks-f.missingTick, n.isReceiving()
+		// A small item waits behind no long message, and a liar can always seem to be sending one.
+		waited, busy := n.ticks-f.missingTick, size > maxUrgentItemBytes && n.isReceiving()
 		wouldQueue := f.commit == nil && f.source == n.viewLeader() && n.isArriving(n.link(f.source))
 		if waited < graceTicks-1 || busy && waited < second || wouldQueue && waited < pauseTicks/2 {
 			return
@@ -306,7 +306,7 @@ func (n *Node) askAgainIfEager() {
 	if f.open || f.commit == nil && f.base == nil {
 		return
 	}
-	if ask, lacks := n.nextAsk(); lacks {
+	if ask, _, lacks := n.nextAsk(); lacks {
 		n.sendAsk(ask)
 	}
 }

@@ -355,6 +355,19 @@ func TestALeaderKeepsNoSingleFollowerOutOfService(t *testing.T) {
 	}
 }
 
+// The others must fetch what the liar gives only to the leader.
+func TestAFollowerThatDripsBytesDelaysNoSmallBatch(t *testing.T) {
+	c := lying(t, 6)
+	c.elect(2)
+	c.repeat(tickMs, func() { c.each(func(k *keeper) { k.Arriving(1) }, c.ids[1:]...) })
+	c.run(second)
+	c.liar.tell(2, &engine.Submit{Item: batch("for the leader")})
+	c.run(20)
+	began := c.nowMs
+	c.commit(3)
+	c.want(c.nowMs-began <= 4*tickMs, "the next batch took %d ms", c.nowMs-began)
+}
+
 // It says so while it is needed for a majority. That must not outlast the need by much.
 func TestALiarsWordOnItsDiskSpoilsNoTimeout(t *testing.T) {
 	for _, ticks := range []int64{1 << 60, 1 << 40, 5 * minute / tickMs, -1 << 62} {
