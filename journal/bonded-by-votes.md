@@ -126,3 +126,17 @@ At 400 ms a unit, a keeper that had drawn a secret sample needed 4 s for its spo
 Now a spot sample is left to each keeper for as long as the most secret samples that it can have drawn take. A job that has some also runs to its end, so that it shows a bug even if it loses that race. That alone would not do: the claim would pass, and with no finding on the record no other keeper would learn of the bug.
 
 The same script then counted 2.00 a claim, and 16 in the light ones. Our first bound on that wait, a fifth of the window, was too short for its window of 12 s, and gave 1.82 and 6. The bound is now half the window, so a claim whose secret samples take longer can still be outrun.
+
+## Later: six keepers, and a second module
+
+`bench/bad-day/play.py --window 16` at `ac45a5da9`, on 32 cores of an AMD EPYC, three runs of each in turns. Two keepers are lost in each.
+
+| run | number, s | keepers' CPU a claim, ms | keepers' samples a claim | ballots a host |
+| --- | --- | --- | --- | --- |
+| as above | 12.0, 12.1, 12.5 | 13.0, 13.1, 13.7 | 4.3 to 4.6 | 2.0 |
+| `--keepers 6` | 10.5, 10.4, 10.2 | 14.4, 14.1, 13.8 | 4.2 | 2.0 |
+| `--benchmark nbody` | 13.4, 13.2, 14.2 | 15.1, 14.9, 16.3 | 4.3 to 4.4 | 2.0 |
+
+So the goals are still missed: against the 118 s and 171 ms above, the first row is 9.8 and 13.1 times. `f0e808ab` was not run again, and never with the other two rows' flags, so those have no ratio. A unit of `nbody` took about 1.4 times as long as one of `matmul`.
+
+Three profiles of a keeper's first 7 s put 45% in compiled units, and 12 to 15% in the secret samples. Reading and applying the log take 11%, answering calls 6%, and surveys 4%. The goal needs a quarter less time, and only two fifths are not samples. Fewer ballots did not move the number. A keeper's runner did, as above. Checkers should too, but were not tried on this day.
