@@ -57,6 +57,9 @@ type Feeder struct {
 	// seen is how far this keeper has itself seen the backup reach, and onSeen fires when that changes.
 	seen   atomic.Pointer[pb.Backup]
 	onSeen wake.Signal
+	// onCopy fires after each try at copying epochs. The next write compares the new ending, which takes seconds in a large network.
+	// So it starts at once: an order would wait for it, and after a settlement the keeper would drop its entries meanwhile.
+	onCopy wake.Signal
 }
 
 // outcome is how the last tries at one job ended.
@@ -122,6 +125,7 @@ func (f *Feeder) Run(ctx context.Context) error {
 func (f *Feeder) streamLog(ctx context.Context) {
 	pauses := retry.Doubling(firstPause, longestStreamPause)
 	for ctx.Err() == nil {
+		copied := f.onCopy.Wait()
 		// The start is read first, so that it is never past the end.
 		log := Log{Start: f.Core.LastArchived(), Entries: f.Replica.Entries}
 		log.End = f.Core.View().Index()
@@ -134,11 +138,11 @@ func (f *Feeder) streamLog(ctx context.Context) {
 			err = f.report(ctx, word)
 		}
 		if err != nil {
-			wake.Sleep(ctx, pauses.NextBackOff(), nil)
+			wake.Sleep(ctx, pauses.NextBackOff(), copied)
 			continue
 		}
 		pauses.Reset()
-		f.awaitBooking(ctx, log.End)
+		f.awaitBooking(ctx, log.End, copied)
 	}
 }
 
@@ -158,13 +162,20 @@ func (f *Feeder) appendWatched(ctx context.Context, log Log) (*pb.Backup, error)
 	return f.Target.Append(ctx, log, f.known)
 }
 
-// awaitBooking waits up to streamEvery for an order or a settlement after the given entry.
-func (f *Feeder) awaitBooking(ctx context.Context, after uint64) {
+// awaitBooking waits up to streamEvery for an order or a settlement after the given entry, or until copied is closed.
+func (f *Feeder) awaitBooking(ctx context.Context, after uint64, copied <-chan struct{}) {
 	ctx, cancel := context.WithTimeout(ctx, streamEvery)
 	defer cancel()
 	for {
 		applied := f.Latest.OnEntry.Wait()
-		if f.Core.View().BookedIndex() > after || !wake.Sleep(ctx, streamEvery, applied) {
+		if f.Core.View().BookedIndex() > after {
+			return
+		}
+		select {
+		case <-applied:
+		case <-copied:
+			return
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -191,6 +202,7 @@ func (f *Feeder) copyEpochs(ctx context.Context) {
 	for ctx.Err() == nil {
 		archived := f.Latest.Archived()
 		err := f.Target.CopyEpochs(ctx, f.known)
+		f.onCopy.Fire()
 		f.note(&f.copying, err)
 		if err != nil {
 			f.CopyFailed(err)
