@@ -70,5 +70,7 @@ func (c *Client) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.L
 
 // SumLines returns one page of what accounts' lines add up to, in at most [protocol.MaxSummedEpochs] settled epochs.
 func (c *Client) SumLines(ctx context.Context, r *pb.SumLinesRequest) (*pb.SumLinesResponse, error) {
-	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.SumLinesResponse, error) { return e.unary().SumLines(ctx, r) })
+	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.SumLinesResponse, error) {
+		return e.unary().SumLines(ctx, r)
+	})
 }

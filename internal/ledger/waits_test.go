@@ -38,7 +38,9 @@ func TestNoGrantedKeyShortensAHold(t *testing.T) {
 	key, clerk := b.Hosts[0].Public(), b.NewHost("clerk").Signer
 	grant := &pb.Grant{Key: clerk.Public(), Limit: protocol.NoLimit}
 	for _, right := range slices.Sorted(maps.Keys(pb.Right_name))[1:] {
-		grant.Rights = append(grant.Rights, pb.Right(right))
+		if pb.Right(right) != pb.Right_RIGHT_BAN || b.View().Rules() >= protocol.Version7 {
+			grant.Rights = append(grant.Rights, pb.Right(right))
+		}
 	}
 	accept(t, b.order(&pb.Order{Grants: []*pb.Grant{grant}}))
 	b.credit(key, 7)
