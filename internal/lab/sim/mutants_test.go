@@ -23,11 +23,12 @@ var breaks = map[string]string{
 // TestPlantedBugsAreCaught rebuilds the simulation with each bug, and expects
 // some schedule to fail. It takes minutes:
 //
-//	go test ./internal/lab/sim -tags mutants -run Planted -v -timeout 0
+//	go test ./internal/lab/sim -tags mutants -run Planted -v -timeout 0 -parallel 3
 func TestPlantedBugsAreCaught(t *testing.T) {
 	violation := regexp.MustCompile(`(-replay|seed) \d+: \w+ broken`)
 	for name, bug := range bugs {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			overlay, err := buildtest.Overlay(t.TempDir(), bug...)
 			if err != nil {
 				t.Fatal(err)
