@@ -68,7 +68,7 @@ func TestCommitteesThatAreMuchFasterGetAllClaimsInOneCall(t *testing.T) {
 		w.step()
 	}
 	w.runTo(w.now + 100*ms)
-	if 50*(w.counts().GetCalled()+w.counts().GetAccepted()) < 49*hosts {
+	if 10*w.counts().GetCalled() < 9*hosts || 50*(w.counts().GetCalled()+w.counts().GetAccepted()) < 49*hosts {
 		t.Errorf("after %v, the first call left many claims out: {%v}", w.now, w.counts())
 	}
 }
