@@ -74,6 +74,15 @@ Eight settings of 1 to 5 and 7 keepers had 1,000 schedules each on an earlier bu
 **After [the mends](mending-the-engine.md),** one build, e6881236, played 20,000 fresh schedules of six keepers with a liar and an old disk, from seed 500,000. None failed or forked. The goal was 100,000, and the time ran out.
 The build before it played 20,000 from seed 400,000, and an earlier one 1,500 of each of the eleven settings, also with no failure. One small change of the engine, 93c3b7ff, came later.
 
+## With sieges
+
+These have six keepers, an old disk, and [a liar that keeps up lies about itself](one-follower-against-the-leader.md). From seed 600,000, 23,000 schedules had one failure, which was mended. On c9c6bb17c, 13,500 more were played from seed 623,000. **None forked, lost a commit or read stale. Three failed otherwise, and are open.**
+
+| seed | what happened |
+| --- | --- |
+| 631364, 634648 | In a siege a sound keeper joined the liar's complaint, and a sound leader was replaced. The complaints that were logged are of a proposal left out. |
+| 625186 | A keeper that had taken a snapshot started on an old disk, and voted for an entry that it did not hold. Seed 98194 above looked alike and was the checker's fault. This one is not traced, and may be the engine's. |
+
 ## What remains
 
 - A liar that drips bytes holds up a fetch for 8 s each time that it is asked, and a refill for 45 s once in ten minutes.

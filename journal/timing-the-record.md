@@ -24,3 +24,30 @@ The floors count trips of 40 ms: three, four with a site lost, and six after 500
 - **A freeze leaves a backlog.** Posts pile up for 0.75 s, and their signatures are checked only once they are committed. Checking a batch while it waits in the pool would hide that.
 - **The scenario loses a whole second in two runs of three,** for all claims alike. In virtual time it takes 60 ms, so a timer fires only under load. It was [a pause in the reader of facts](short-pages-of-facts.md), and is gone.
 - With a site lost, a few posts take one trip more. That has not been traced either.
+
+## A larger first flight
+
+`firstFlight` in `internal/serve/admit` was raised from 1,024 to 8,192, on the idle machine, in turns. The builds were c9c6bb17c and 8bc66b04a, a few unrelated commits apart.
+
+| | goal | 1,024 | 8,192 |
+| --- | --- | --- | --- |
+| 100,000 posts in a second | 1,500 | 1,919, 1,623, 1,546 | **1,363, 1,301, 1,308** |
+| a client's longest wait for a frozen site | 1,000 | 1,243, 1,251, 1,243 | 1,118, 1,040, 1,029 |
+| the same for a relay's post | | 1,402, 1,406, 1,403 | 1,027, 1,007, 1,023 |
+
+Lone posts did not change. That meets the burst's goal, and nearly the freeze's, which takes about 830 ms with no load.
+
+**It is not in the product.** With it `TestTheEpochAfterAnOverloadLosesNoClaim` had not ended after 45 s. Its 1,400 hosts no longer fill the flight, so a starved keeper refuses none and takes all into its log. That is the true price: eight times the backlog when applying is slow. A flight that grows only while the keeper applies all that is committed would have both. That, and checking batches in the pool, are not built.
+
+## Why `kestrel` is slower
+
+Only in part known. These runs had shorter phases and eleven cores of a busy machine, in turns, so only their order means much.
+
+| | version 6 | version 7 | the same, with a host's seat from one keeper |
+| --- | --- | --- | --- |
+| the median claim is opened, s | 0.47, 0.42, 0.42 | 0.72, 0.79, 0.66 | 0.70, 0.61 |
+| final, p99, s | 1.51, 1.29, 1.41 | 1.70, 1.89, 1.52 | 1.63, 1.46 |
+| keepers' CPU a claim, ms | 1.74, 1.69, 1.72 | 2.00, 1.91, 1.86 | 1.95, 1.85 |
+| hosts' CPU, s | 37, 36, 35 | 43, 42, 41 | 37, 37 |
+
+The time goes before the openings. Asking two keepers for the seat explains the hosts' added work, and a part of the delay. In profiles of a whole run, keepers' own signatures rose from 1.0 s to 2.4 s, for votes and bulletins, and pushing those took 0.5 s more. Both grow with the number of blocks, and with no delay between keepers blocks are many and small. Fewer blocks were not tried.
