@@ -76,7 +76,7 @@ The build before it played 20,000 from seed 400,000, and an earlier one 1,500 of
 
 ## With sieges
 
-These have six keepers, an old disk, and [a liar that keeps up lies about itself](one-follower-against-the-leader.md). From seed 600,000, 23,000 schedules had one failure, which was mended. On c9c6bb17c, 13,500 more were played from seed 623,000. **None forked, lost a commit or read stale. Three failed otherwise, and are open.**
+These have six keepers, an old disk, and [a liar that keeps up lies about itself](one-follower-against-the-leader.md). From seed 600,000, 23,000 schedules had one failure, which was mended. On c9c6bb17c, 14,000 more were played from seed 623,000. **None forked, lost a commit or read stale. Three failed otherwise, and are open.**
 
 | seed | what happened |
 | --- | --- |
