@@ -354,3 +354,13 @@ func TestAnIDThatALimitedKeyTookUnderRules6StopsNoPayout(t *testing.T) {
 	}
 	p.wantExit("rm -r payouts; pay", 4, `lacks the payout "payouts run 1"`)
 }
+
+func TestReconcilingFinishesAPayoutWhoseRunWasKilledJustAfterItsDebit(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
+	p.wantExit("touch dies; pay; rm dies", 0, "")
+	p.forgetDebit(1)
+	p.wantExit("pay --reconcile", 0, "Sent 300")
+	p.wantAllPaid(earned)
+}

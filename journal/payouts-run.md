@@ -48,6 +48,7 @@ A keeper cannot see a debit that is unsent, and "something is due" is true in ev
 | With a monthly timer, a bounce on day 2 was never credited. | The watch ended between two runs. | One last look. |
 | A lone keeper that was put back from a snapshot paid twice. | We checked old debits only when the network's ID changed. | Each run looks up the newest. |
 | A record that was put back to just before a return never paid it again. | We looked up only the newest debit, and a return can come after it. | A payout notes which debit follows its returns. Until that is made, each run looks them up. |
+| `--reconcile`, killed just after a debit, then waited for the epoch to settle. A test of kills at every step met this by chance. | It read its own debit back from the record, in case another folder had used the number. | It first sees whether the record has that very debit. |
 | `returned` and then `sent` in one report passed. | Only the last line counted. | Any earlier return counts too. |
 
 ## Checks

@@ -53,7 +53,7 @@ func (r *run) alignWithRecord(ctx context.Context) error {
 		return nil
 	}
 	next := r.last + 1
-	if r.Reconcile && len(all) > 0 && !all[len(all)-1].Debited {
+	if r.Reconcile && len(all) > 0 && !all[len(all)-1].Debited && !r.isOnRecord(ctx, all[len(all)-1]) {
 		next = max(r.last, 1) // another folder may have used this number for other rows
 	}
 	err = r.findLost(ctx, next)
@@ -151,6 +151,17 @@ func (r *run) debitAsBefore(ctx context.Context, p *payout) error {
 		return fmt.Errorf("%w: this network lacks the debit %q of %s\n%s", ErrMismatch, p.ID, r.folder.pathOf(p.heading), adviceOnLostDebit)
 	}
 	return fmt.Errorf("%w: the debit %q cannot be repeated: %w\n%s", ErrMismatch, p.ID, err, adviceOnLostDebit)
+}
+
+// isOnRecord reports whether the record is sure to have a planned payout's debit, with all its rows. It debits nothing.
+func (r *run) isOnRecord(ctx context.Context, planned heading) bool {
+	p, err := r.folder.load(planned)
+	if err != nil || len(p.payments) == 0 {
+		return false
+	}
+	rows := rowsOf(p.payments)
+	_, err = r.Payer.DebitAsBefore(ctx, p.ID, rows, operator.DebitDue, operator.Receipt{Rows: rows})
+	return err == nil
 }
 
 // findLost looks for payouts on the record from a number on.
