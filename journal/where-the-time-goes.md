@@ -1,5 +1,7 @@
 # Where the time goes
 
+**Result.** With 100,000 hosts the bad day took **75 and 76 s** for a goal of 60, and a calm one **24 and 35 s** for a goal of 15. Hosts lost 0.24 to 0.64% of their pay, for a goal of 0.1%. So all three are missed, and the times are four to seven times the limit. 20,000 hosts with checkers met their 300 s. 4,000 took 361 s, at 101 ms a unit in place of 70. No run broke a promise or accepted a false claim.
+
 ## The questions
 
 Version 7 has run with 24,000 hosts on a trivial puzzle, and with 2,000 on a module. On one machine hosts, relays and keepers take each other's cores. These questions were written down before any machine was taken.
@@ -8,20 +10,46 @@ Version 7 has run with 24,000 hosts on a trivial puzzle, and with 2,000 on a mod
 2. Which side is full in each phase: keepers, 20 cores of relays, or neither?
 3. What do 200,000 streams lose at the challenge and at the seal? By arithmetic the last is told 33 to 60 ms after the first.
 
+The later runs asked what the changes below gain at that size, and whether checkers carry the two costly targets.
+
 ## Method
 
-[bench/scale](../bench/scale/README.md#the-target) has the commands, and its `table.py` prints the tables. There were 41 virtual machines with 288 cores: six keepers of 8 cores and the relays in three sites 80 ms apart, 24 machines of 8 for the hosts, and an observer.
+[bench/scale](../bench/scale/README.md#the-target) has the commands, and its `table.py` prints the tables. There were about 42 virtual machines with 296 cores, which were new for each of four sets of runs: six keepers of 8 cores and the relays in three sites 80 ms apart, 24 machines of 8 for the hosts, and an observer.
 
 - **Keepers paid the module's whole cost. Hosts took the shortcut** of `bench/bad-day`, and their samples are added back at one core a host.
 - Each host had its own connections, with a round trip of 20 to 300 ms. Scores had a mean of 16,384. There were 100 fakes, and 20 claims overstated by a quarter.
 - The machines were AMD EPYC that differed twofold in speed, and other tenants took up to half of some. Traffic went through software tunnels, which use cores. Relays were pinned to 20 cores, and their machines had 20 more, which the tunnels could use.
-- Windows were 80 s on the calm day and 120 to 150 s on the bad one, not 600, since a run lasts its whole window. A short one only makes keepers stop waiting for votes sooner.
+- In the last two sets, the hosts got the 24 least disturbed of 28 machines. Keepers and relays took theirs as they came.
+- Windows were 80 s on the calm day and 120 to 150 s on the bad one, not 600, since a run lasts its whole window. A short one makes keepers stop waiting for votes sooner, and gives late openings no committee.
 - **Times run from the end of the work.** `assay check` counts from the freeze of the snapshot, and so leaves out the closing notes.
 - **The limit** is the longer of two counts. One is what keepers cannot avoid: two spot samples a claim and those that neither committee covers, twice for a lost keeper's, at a unit's time on an idle machine, and 15 µs for each signature. The other is the trips that the farthest host takes in turn, and its samples.
 
+## Every run
+
+The unit is the median over the keepers' idle machines. It takes a fifth to a half longer once they are full. The first set had a module of cost 17, and the others 12, which the first set's machines would run in 1 ms. **So no two sets compare directly.**
+
+| set, build | day | a unit, ms | keepers' time stolen, % | the number, s | limit, s | pay lost, % | keepers' samples a claim |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, `9f1504fa9` | calm | 1.5 | 5 | 32.6 | 6.7 | 0.25 | 2.2 |
+| | bad | 1.4 | 5 | none: 3,214 claims lost; p99 116 | 17.2 | 6.8 | 10.5 |
+| 2, `38655dd20` | calm | 1.2 | 11 | none: 664 lost; p99 30 | 5.5 | 13.4 | 2.1 |
+| | bad | 0.8 | 8 | none: 12 lost; p99 118 | 9.8 | 12.9 | 9.7 |
+| | 20,000 hosts, 40% silent, a site lost, 160 cores of checkers | 14 | | **242** | 135 | 0.08 | 132 |
+| 3, `9f3487914` | calm | 0.75 | 11 | **23.7** | 3.5 | 0.30 | 2.3 |
+| | bad | 0.85 | 16 | **74.5** | 10.9 | 0.24 | 6.9 |
+| 4, `673852106` with `81bbc4aee` and `f681a31cd` | bad | 1.5 | 5 | **76.4** | 18.3 | 0.37 | 4.9 |
+| | calm | 1.4 | 16 | **35.0** | 6.3 | 0.64 | 2.6 |
+| | a quarter silent, and only the leader frozen | 1.0 | 10 | **65.6** | 8.8 | 0.48 | 3.9 |
+| | 4,000 hosts, 40% silent, a site lost, 192 cores of checkers | 101 | 4 | **361** | 167 | 0.03 | 135 |
+
+- **Set 2's losses came from the test's hosts.** A new way of working took one unit at a time, under a lock that 4,000 hosts shared, on machines that lost up to 60% of their time. With batches, and the worst machines left out, no claim was lost again. Those two were not tried apart.
+- For 20,000 hosts the live keepers' samples of their cores were not kept, so that run has no table. Its p99 was 232 s, and its unit is from the two lost keepers' machines. The checkers computed for 93% of the time, and waited for 2%.
+- The last run's cost of 840 was meant for 70 ms. Its p99 was 290 s, and 71 s are added for validators, though keepers would have run some samples meanwhile. In proportion, 70 ms would give 251 s. That is arithmetic, and was not run.
+- Not played: a keeper that lies, a window of 600 s, and more than 100,000 hosts.
+
 ## The first tables
 
-The build is `9f1504fa9`. The module had cost 17, which is 1 ms on our own machine, but 1.5 ms on these.
+These are of set 1.
 
 ### A calm day
 
@@ -147,3 +175,210 @@ Percent of each role's cores that was computing / sending / on disk / stolen by 
 | The seal takes 3 s. | Keepers log notes in 26 rounds, and each round with one straggler costs a commit. |
 | The test's hosts were slower than real ones. | Timers and contexts cost them 10 µs a sample, so second committees took 20 s. Hosts with a core each would take 3. |
 | A cold start dials five times too often. | 11 dials a host, as [on one machine](slow-is-not-dead.md). |
+
+## The changes
+
+Machines differed more than most changes gain, and each ran once or twice at full size. So each is judged by the quantity that it aims at. **None was timed alone in turns at this size.**
+
+| change | its own measure |
+| --- | --- |
+| **A survey goes in slices** of 512 claims, and workers get jobs between them. It ranks keepers only for stripes that have a sample due. | While only samples were left, keepers waited 18% of a calm day's time before, and 11 and 10% after. The planner's CPU fell from 4.6% to between 2.2 and 2.8%. |
+| **Free keepers take over at full speed.** One took over only while it had fewer rulings under way than workers, which over these links is 40 samples a second. It now goes by how long its rulings take, and begins with the samples for which it is next in rank. | From the 90% to the 99% took 4.3 and 4.6 s on calm days before, and 1.3 and 1.1 s after. On the bad day before, three keepers stood idle for the last 20 s. |
+| **All stalled claims are called** if committees are twice as fast as keepers. The planner had split the work by the time of each claim's last vote, which late openings had tripled. | The first call took 59 and 69% of the claims before, and 98% after. Keepers' samples fell from 9.7 a claim to 6.9. |
+| **Claims with the fewest votes join that call.** They need the longest silence, so they had missed it, and they have the widest gaps. | The uncalled had been the last 1%, with 73 rulings each. From the 90% to the 99% fell from 10.6 s to 1.6, and samples from 6.9 to 4.9. |
+| **Called samples wait while second votes pour in.** | In a test with 400 hosts, keepers began 157 needless tasks before, and none after. |
+| **Second votes are prefetched,** and a call's constant part has its own cache line. | Counting took 5.5 times as long as the votes' hashes before, and 4.5 and 4.0 after. **Reading gained nothing:** 4.5, then 4.6 to 5.3. |
+| **A called claim is reviewed only once enough second votes have come** to cover its thinnest sample. | Reviews fell from 1.8 times the hashes to 0.5, and all of counting from 4.0 to 3.0. |
+| Openings [leave a frozen relay sooner](slow-is-not-dead.md) (`ce2974872`). | 90% were on the record after 26 s before, and after 18 and 15 s since. |
+
+The second, third and fifth were timed together on one idle machine, by `bench/bad-day/play.py --keepers 6 --window 20`, three runs each in turns. The number was 12.5, 10.6 and 11.3 s before, and 11.8, 10.5 and 10.3 s after. So at 2,000 hosts they cost nothing, and gain little.
+
+### Wrong guesses
+
+- We thought that a keeper called only the claims with a gap in its own stripe, and changed that. The test passed without the change: stripes are interleaved, so nearly every gap touches all of them.
+- We took a gap for 14 samples. With a quarter silent it is 51, which is why leaving a quarter of the work to keepers cost 90 s.
+- We thought that keepers kept a core free on purpose. They have a worker for each, and the idle time was the survey's.
+- Longer jobs would have hidden the survey too. We did not build that, since posts get their cores between jobs.
+
+## The second tables
+
+These are of set 4, whose calm day was the worst.
+
+### The bad day
+
+| result |  |
+| --- | --- |
+| the number | **76.4 s**: a p99 of 71.6 s, and 4.8 s for the samples that hosts skipped |
+| the limit | 18.3 s. Signatures, and the samples that no committee covers, take 18.3 s of 32 cores. Trips and validators' samples take 6.7 s in turn |
+| checks | 0 promises broken, 0 honest claims lost, 0 of 120 false ones accepted |
+| pay lost | 0.37%, and 10.5% by the worst host. Claims hold 98.84% of the whole phase's work |
+| a unit on keepers' idle machines | 0.74 to 1.60 ms, median 1.47 |
+| a claim took | 4.9 of keepers' samples, 1.9 ballots and 2.9 dials |
+
+| phase, s | hosts | half | 90% | 99% | last |
+| --- | --- | --- | --- | --- | --- |
+| the snapshot is frozen; the seed |  | 3.1; 3.4 |  |  |  |
+| hosts send their openings | 99,980 | 5.4 | 9.5 | 23.3 | 52.4 |
+| openings are on the record | 99,980 | 10.8 | 15.5 | 30.8 | 57.3 |
+| hosts send their first ballots | 93,549 | 8.1 | 13.4 | 28.5 | 57.0 |
+| first votes are acknowledged | 93,549 | 16.0 | 20.5 | 33.1 | 67.9 |
+| second committees are called | 98,632 | 41.1 | 41.1 | 41.1 | 41.3 |
+| second votes are acknowledged | 93,549 | 54.8 | 63.7 | 69.8 | 76.8 |
+| **a client holds the final fact** | 99,980 | 68.2 | 70.0 | 71.6 | 75.1 |
+
+| request, s | typical | slowest 1% | slowest |
+| --- | --- | --- | --- |
+| a claim | 0.58 | 1.60 | 3.87 |
+| an opening | 5.34 | 19.93 | 41.50 |
+| a ballot | 5.95 | 12.95 | 31.62 |
+
+Percent of each role's cores that was computing / sending / on disk / stolen by other tenants / waiting:
+
+| waiting for | s | keepers, 32 cores | relays, 13 cores | hosts, 192 cores | MB/s into a keeper |
+| --- | --- | --- | --- | --- | --- |
+| notes and the seed | 0.0 to 3.4 | 26 / 8 / 1 / 5 / 60 | 6 / 8 / 0 / 13 / 73 | 6 / 3 / 0 / 4 / 86 | 11 |
+| openings | 3.4 to 15.5 | 59 / 16 / 1 / 6 / 18 | 29 / 30 / 0 / 16 / 25 | 21 / 16 / 0 / 8 / 55 | 90 |
+| first votes | 15.5 to 20.5 | 73 / 11 / 1 / 4 / 11 | 19 / 21 / 0 / 16 / 43 | 8 / 7 / 0 / 6 / 78 | 20 |
+| the call | 20.5 to 41.1 | 69 / 8 / 1 / 4 / 17 | 14 / 18 / 0 / 17 / 51 | 6 / 7 / 0 / 6 / 81 | 4 |
+| second votes | 41.1 to 63.7 | 67 / 12 / 1 / 4 / 17 | 31 / 26 / 0 / 15 / 27 | 14 / 12 / 0 / 7 / 66 | 21 |
+| keepers' samples | 63.7 to 70.0 | 33 / 8 / 1 / 8 / 50 | 20 / 17 / 0 / 15 / 48 | 5 / 6 / 0 / 6 / 82 | 4 |
+| **all, up to the 90%** | 0.0 to 70.0 | 61 / 11 / 1 / 5 / 22 | 23 / 22 / 0 / 16 / 39 | 11 / 10 / 0 / 7 / 72 | 26 |
+
+| mean of the claims | all | last 10% | last 1% |
+| --- | --- | --- | --- |
+| opened at, s | 11.5 | 11.8 | 11.3 |
+| one way to its relay, ms | 79.3 | 80.1 | 80.0 |
+| its machine's stolen time, % | 6.8 | 6.8 | 7.1 |
+| first votes | 96.0 | 94.8 | 94.8 |
+| called, % | 98.7 | 99.1 | 100.0 |
+| keepers' rulings | 4.1 | 5.7 | 5.5 |
+| place in the list, % | 50.0 | 49.4 | 49.2 |
+| from its fact to the client, s | 2.5 | 0.3 | 0.1 |
+
+| percent of its cores | keeper-2 | keeper-3 | keeper-5 | keeper-6 |
+| --- | --- | --- | --- | --- |
+| stolen, up to the 90% | 2 | 6 | 10 | 1 |
+| waiting, in the tail | 82 | 54 | 57 | 85 |
+
+**The last claims were last for no cause of their own.** All wait for the same second ballots, and then for the slowest keeper's leftover samples. The late openings and votes were probably those of five relays whose machines lost 31 to 46% of their time. The history does not name a post's relay.
+
+### A calm day
+
+| result |  |
+| --- | --- |
+| the number | **35.0 s**: a p99 of 33.4 s, and 1.6 s for the samples that hosts skipped |
+| the limit | 6.3 s. Signatures, and the samples that no committee covers, take 6.3 s of 48 cores. Trips and validators' samples take 2.7 s in turn |
+| checks | 0 promises broken, 0 honest claims lost, 0 of 120 false ones accepted |
+| pay lost | 0.64%, and 16.9% by the worst host. Claims hold 98.60% of the whole phase's work |
+| a unit on keepers' idle machines | 0.76 to 1.64 ms, median 1.42 |
+| a claim took | 2.6 of keepers' samples, 1.1 ballots and 2.2 dials |
+
+| phase, s | hosts | half | 90% | 99% | last |
+| --- | --- | --- | --- | --- | --- |
+| the snapshot is frozen; the seed |  | 5.2; 5.5 |  |  |  |
+| hosts send their openings | 99,980 | 8.3 | 11.1 | 17.1 | 31.7 |
+| openings are on the record | 99,980 | 13.0 | 16.6 | 20.0 | 49.1 |
+| hosts send their first ballots | 99,980 | 9.4 | 13.8 | 19.8 | 34.1 |
+| first votes are acknowledged | 99,980 | 18.3 | 20.0 | 27.8 | 46.1 |
+| **a client holds the final fact** | 99,980 | 25.6 | 32.3 | 33.4 | 49.6 |
+
+| request, s | typical | slowest 1% | slowest |
+| --- | --- | --- | --- |
+| a claim | 0.72 | 2.67 | 13.57 |
+| an opening | 5.02 | 10.53 | 40.00 |
+| a ballot | 7.87 | 15.36 | 32.34 |
+
+Percent of each role's cores that was computing / sending / on disk / stolen by other tenants / waiting:
+
+| waiting for | s | keepers, 48 cores | relays, 20 cores | hosts, 192 cores | MB/s into a keeper |
+| --- | --- | --- | --- | --- | --- |
+| notes and the seed | 0.0 to 5.5 | 19 / 7 / 1 / 23 / 50 | 4 / 7 / 0 / 11 / 78 | 7 / 4 / 0 / 6 / 84 | 7 |
+| openings | 5.5 to 16.6 | 50 / 14 / 1 / 19 / 15 | 25 / 21 / 0 / 21 / 33 | 21 / 15 / 0 / 14 / 50 | 75 |
+| first votes | 16.6 to 20.0 | 65 / 13 / 1 / 12 / 9 | 19 / 20 / 0 / 19 / 42 | 13 / 11 / 0 / 15 / 62 | 43 |
+| keepers' samples | 20.0 to 32.3 | 68 / 10 / 1 / 12 / 10 | 14 / 16 / 0 / 20 / 50 | 7 / 7 / 0 / 11 / 75 | 4 |
+| **all, up to the 90%** | 0.0 to 32.3 | 53 / 11 / 1 / 16 / 18 | 17 / 17 / 0 / 19 / 48 | 12 / 10 / 0 / 11 / 66 | 33 |
+
+| mean of the claims | all | last 10% | last 1% |
+| --- | --- | --- | --- |
+| opened at, s | 12.9 | 13.2 | 13.5 |
+| one way to its relay, ms | 79.3 | 80.3 | 82.3 |
+| its machine's stolen time, % | 11.4 | 11.4 | 12.1 |
+| first votes | 128.0 | 128.0 | 128.0 |
+| called, % | 0.0 | 0.0 | 0.0 |
+| keepers' rulings | 2.4 | 3.2 | 3.1 |
+| place in the list, % | 50.0 | 57.8 | 49.3 |
+| from its fact to the client, s | 1.9 | 0.2 | 0.2 |
+
+| percent of its cores | keeper-1 | keeper-2 | keeper-3 | keeper-4 | keeper-5 | keeper-6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| stolen, up to the 90% | 16 | 0 | 6 | 53 | 21 | 1 |
+| waiting, in the tail | 83 | 88 | 88 | 51 | 79 | 89 |
+
+One keeper lost half of its cores, and the others took its samples over, which takes two of them for each. In set 3, with units half as long, the seal came at 4.1 s, 90% had opened at 12.5 s and voted at 15.8 s, and the p99 was 22.8 s.
+
+### 4,000 hosts with checkers
+
+| result |  |
+| --- | --- |
+| the number | **361.1 s**: a p99 of 289.6 s, and 71.4 s for the samples that hosts skipped |
+| the limit | 166.7 s. Signatures, and the samples that no committee covers, take 166.7 s of 224 cores. Trips and validators' samples take 72.5 s in turn |
+| checks | 0 promises broken, 0 honest claims lost, 0 of 120 false ones accepted |
+| pay lost | 0.03%, and 0.4% by the worst host. Claims hold 99.14% of the whole phase's work |
+| a unit on keepers' idle machines | 46.98 to 133.60 ms, median 100.66 |
+| a claim took | 134.8 of keepers' samples, 1.8 ballots and 5.8 dials |
+
+| phase, s | hosts | half | 90% | 99% | last |
+| --- | --- | --- | --- | --- | --- |
+| the snapshot is frozen; the seed |  | 0.6; 0.7 |  |  |  |
+| hosts send their openings | 3,980 | 2.7 | 2.9 | 3.0 | 5.1 |
+| openings are on the record | 3,980 | 3.6 | 5.5 | 6.1 | 7.1 |
+| hosts send their first ballots | 3,366 | 2.9 | 4.0 | 7.3 | 7.7 |
+| first votes are acknowledged | 3,366 | 21.0 | 32.0 | 37.5 | 39.7 |
+| **a client holds the final fact** | 3,980 | 138.6 | 262.6 | 289.6 | 291.8 |
+
+| request, s | typical | slowest 1% | slowest |
+| --- | --- | --- | --- |
+| a claim | 0.41 | 0.59 | 0.69 |
+| an opening | 1.31 | 4.82 | 5.84 |
+| a ballot | 0.62 | 4.25 | 8.07 |
+
+Percent of each role's cores that was computing / sending / on disk / stolen by other tenants / waiting:
+
+| waiting for | s | keepers, 32 cores | checkers, 192 cores | relays, 8 cores | hosts, 8 cores | MB/s into a keeper |
+| --- | --- | --- | --- | --- | --- | --- |
+| notes and the seed | 0.0 to 0.7 | 5 / 5 / 1 / 3 / 86 | 0 / 0 / 0 / 0 / 99 | 1 / 3 / 0 / 4 / 91 | 3 / 1 / 0 / 1 / 95 | 4 |
+| openings | 0.7 to 5.5 | 63 / 9 / 1 / 3 / 25 | 67 / 1 / 0 / 3 / 29 | 9 / 9 / 0 / 20 / 61 | 32 / 15 / 0 / 19 / 34 | 4 |
+| first votes | 5.5 to 32.0 | 89 / 7 / 0 / 2 / 2 | 94 / 1 / 0 / 4 / 1 | 6 / 8 / 0 / 15 / 71 | 9 / 7 / 0 / 3 / 81 | 1 |
+| keepers' samples | 32.0 to 262.6 | 87 / 7 / 0 / 5 / 2 | 93 / 1 / 0 / 4 / 1 | 1 / 3 / 0 / 4 / 92 | 2 / 2 / 0 / 1 / 95 | 1 |
+| **all, up to the 90%** | 0.0 to 262.6 | 86 / 7 / 0 / 4 / 2 | 93 / 1 / 0 / 4 / 2 | 2 / 3 / 0 / 6 / 89 | 3 / 3 / 0 / 2 / 92 | 1 |
+
+| mean of the claims | all | last 10% | last 1% |
+| --- | --- | --- | --- |
+| opened at, s | 3.6 | 3.5 | 3.4 |
+| one way to its relay, ms | 79.1 | 79.4 | 75.6 |
+| its machine's stolen time, % | 1.8 | 1.8 | 1.8 |
+| first votes | 76.8 | 69.2 | 69.2 |
+| called, % | 0.0 | 0.0 | 0.0 |
+| keepers' rulings | 134.3 | 182.0 | 194.9 |
+| place in the list, % | 50.2 | 51.8 | 46.3 |
+| from its fact to the client, s | 0.2 | 0.2 | 0.2 |
+
+| percent of its cores | keeper-2 | keeper-3 | keeper-5 | keeper-6 |
+| --- | --- | --- | --- | --- |
+| stolen, up to the 90% | 6 | 2 | 4 | 6 |
+| waiting, in the tail | 1 | 4 | 2 | 2 |
+
+Checkers were full from the seed to the end, so more of them would help in proportion. The last claims had the fewest votes, and keepers take the cheapest first.
+
+## What stands in the way
+
+| obstacle | measurement | what might remove it |
+| --- | --- | --- |
+| **Keepers' cores are full** from the seed on. | They wait 10 to 20% of the time, but for the seal and the tail. In sets 3 and 4, relays and hosts' machines waited at least a quarter of every stage. | Checkers, or a runner for keepers. The target allows neither at 1 ms. |
+| **Posts cost more than the limit counts.** | On a calm day, openings and first votes take keepers 11 s, in which samples get under half of the cores. Each keeper takes in about 100 MB/s. The profile is flat: signatures and garbage collection are 8% each. | Fewer bytes an opening. Even with samples for free, the seal and those posts would take about 10 of the 15 s. |
+| **Second votes:** every keeper reads and counts all 31 million. | They took 23 to 29 s, beside the samples that were left. | Sharing the check of tags as samples are shared. That changes the rules. |
+| **A trickle of late votes puts the call off.** | In set 4, 90% had voted at 20 and 17 s, and the calls came at 41 and 33 s. In set 3, with no trickle, that gap was 5 s. Keepers mostly had spot samples to run meanwhile. | Calling once the turnout has nearly stopped rising. This is the next thing to try, and may be worth up to 10 s. |
+| **The seal takes 2 to 5 s,** with two thirds of keepers' cores unused. | Sorting, choosing and applying notes take about 1.5, 1.3 and 0.5 s of one goroutine each. Larger rounds did not shorten it. | Sorting and choosing on all cores. A fix of the choosing came after the last build. |
+| **Secret samples in two engines** | 13 to 20% of keepers' CPU while they run spot samples | A thinner share in a class this large. It would raise what a shared bug can earn, so we left it. |
+| **A client reads a burst of facts slowly.** | With the leader frozen, half were final at 54.9 s, and the observer had them at 61.5 s. That added 1 s to the p99. | Not traced. |
+| **Pay** | In the best runs, a late challenge cost 0.12% and the margin 0.11 to 0.15%. In set 4, whose relays lost a sixth of their time or more, lost raises added up to 0.14%. 20,000 hosts lost 0.08%. | More relays. How much is the tunnels', and how much the swarms', is not known. |
