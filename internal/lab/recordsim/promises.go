@@ -199,13 +199,23 @@ func (w *world) checkHeld(k *keeper, g *generation, v voting.Vote) {
 	if s.Generation.Root != g.Root || s.View != v.View || v.Block == g.Root || !w.witness.extends(v.Block, s.CommitHead().Point) {
 		return
 	}
-	if commit, found := highest(g.locked, func(h voting.Head) bool { return ranksBelow(h, v.Head()) }); found && !w.witness.extends(v.Block, commit.Point) {
-		return // the keeper may know of that commit only by a snapshot
+	if w.snapshotRulesOut(k, g, v.Block) {
+		return
 	}
 	wasOffered := w.witness.blocks[v.Block] != nil || g.LeaderOf(v.View) == k.id || len(g.Roster) == 1
 	w.expect(wasOffered && k.lastStored() >= v.Block.Index && w.witness.extends(s.Tip, v.Block), KeptWord, func() string {
 		return fmt.Sprintf("%v votes for entry %d, which it does not hold", k, v.Block.Index)
 	})
+}
+
+// snapshotRulesOut reports whether a block has left the committed chain by the entry at which a keeper's log starts.
+// A snapshot brings no commit, and may lie inside a block.
+func (w *world) snapshotRulesOut(k *keeper, g *generation, block voting.Point) bool {
+	first, _ := k.log.FirstIndex() // it cannot fail
+	commit, _ := highest(g.locked, func(voting.Head) bool { return true })
+	committed, isCommitted := w.witness.pointAt(commit.Point, first-1)
+	voted, isKnown := w.witness.pointAt(block, first-1)
+	return isCommitted && isKnown && voted != committed
 }
 
 func (d word) precedes(generation, view uint64) bool {

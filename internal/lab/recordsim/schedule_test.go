@@ -142,6 +142,13 @@ func TestTooManyFaultsForkAndHalt(t *testing.T) {
 	}
 }
 
+// In this schedule a snapshot from inside a block replaces a chain that its keeper has voted for. An old disk then repeats the vote.
+func TestAVoteThatASnapshotHasRuledOutMayBeRepeated(t *testing.T) {
+	if _, err := Run(borne[0], 625186, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASeedReplays(t *testing.T) {
 	for seed := range testmode.Pick[uint64](2, 20) {
 		var first, again bytes.Buffer

@@ -208,3 +208,17 @@ func (t *witness) extends(later, earlier voting.Point) bool {
 	}
 	return later == earlier
 }
+
+// pointAt finds an entry on the chain of a block, if the offers that were seen lead back to it.
+func (t *witness) pointAt(end voting.Point, index uint64) (voting.Point, bool) {
+	for end.Index > index && t.blocks[end] != nil {
+		b := t.blocks[end]
+		end = b.parent
+		for _, link := range b.links {
+			if end.Index < index {
+				end = link.After(end)
+			}
+		}
+	}
+	return end, end.Index == index
+}
