@@ -81,7 +81,7 @@ These have six keepers, an old disk, and [a liar that keeps up lies about itself
 | seed | what happened | whose fault |
 | --- | --- | --- |
 | 625186 | A leader on an old disk offered and stored a rival block of entries 15 and 16. A snapshot at 15, inside the committed block of 15 to 19, replaced it. The keeper kept 16 as its tip, as it must, and repeated its vote after a second rollback. | The checker's. The block was on the disk when it was first signed, and contradicts a commit, so the repeat adds nothing. The checker excused that only by a commit which ranks below the vote, and 19 does not. |
-| 631364, 634648 | The liar gave a large item to two followers, and one passed it to the leader. That one counted four holders, with the liar, and complained after 1.5 s. The leader counted three. It would have spread the item after 0.5 s, but waits 2 s while bytes arrive, and the liar dripped some. | The engine's. It costs an election, and is open. |
+| 631364, 634648 | The liar gave a large item to two followers, and one passed it to the leader. That one counted four holders, with the liar, and complained after 1.5 s. The leader counted three. It would have spread the item after 0.5 s, but waits 2 s while bytes arrive, and the liar dripped some. | The engine's. It cost an election. Followers now allow those 2 s for a large item. A lying leader could already gain 8 s by dripping, so its bound is as before. Spreading at once would instead repeat items that are still on a thin link. |
 
 The checker now excuses a vote only if its chain differs from the committed one at the entry where the keeper's own log starts. That replaces the excuse of seed 98194, which had passed votes of keepers with no such snapshot.
 Having the engine withhold the vote would need no excuse, but would add a rule to the votes that protects nothing. The first guess, that an install had dropped entries which a certificate needed, was wrong.

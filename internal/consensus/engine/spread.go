@@ -69,12 +69,13 @@ func (n *Node) tickSpread() {
 	}
 }
 
-// spreadTicks is how much longer the leader may take over a large item while bytes arrive. It may have yet to get the item, or wait for other keepers to.
+// spreadTicks is how much longer the leader may take over a large item. While bytes arrive, it may have yet to get the item, or wait for other keepers to.
+// Otherwise it may still count a holder fewer than this keeper, by a liar's word, and put off spreading the item while bytes arrive there.
 func (n *Node) spreadTicks() int64 {
 	if n.isReceiving() {
 		return pauseTicks
 	}
-	return 0
+	return remindAnywayTicks
 }
 
 // offerable yields the items that no block has yet: the small ones, so that no burst holds them up,

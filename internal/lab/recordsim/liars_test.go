@@ -368,6 +368,22 @@ func TestAFollowerThatDripsBytesDelaysNoSmallBatch(t *testing.T) {
 	c.want(c.nowMs-began <= 4*tickMs, "the next batch took %d ms", c.nowMs-began)
 }
 
+// With the liar, two followers count a majority of holders. The leader counts one fewer, and is slow to spread the item while bytes arrive.
+func TestALargeItemThatALiarGivesToSomeReplacesNoLeader(t *testing.T) {
+	c := lying(t, 6)
+	c.elect(2)
+	c.lie(campaigns)
+	elections, item := c.elections(), batch(large("for some"))
+	holds := &engine.Holds{Items: []voting.Digest{item.Link(0, false).Item}}
+	for _, id := range []uint64{3, 4} {
+		c.liar.tell(id, &engine.Submit{Item: item})
+		c.repeat(tickMs, func() { c.liar.tell(id, holds) })
+	}
+	c.repeat(tickMs, func() { c.each(func(k *keeper) { k.Arriving(1) }, 2) })
+	c.run(5 * second)
+	c.want(c.has(2, large("for some")) && c.elections() == elections, "the item is not committed in its view")
+}
+
 // It says so while it is needed for a majority. That must not outlast the need by much.
 func TestALiarsWordOnItsDiskSpoilsNoTimeout(t *testing.T) {
 	for _, ticks := range []int64{1 << 60, 1 << 40, 5 * minute / tickMs, -1 << 62} {
