@@ -31,6 +31,10 @@ const (
 	// A key may have this many ballots, and this many other posts, on their way.
 	ballotsPerKey = 16
 	postsPerKey   = 4
+	// It may also have this many orders of up to smallOrderBytes, of which postsPerKey may have one ID.
+	// Among far keepers a commit takes some 150 ms, so postsPerKey alone would allow under 30 orders a second.
+	smallOrdersPerKey = 256
+	smallOrderBytes   = 4 << 10
 	// verifyBatch is the most posts whose signatures are checked together. From 95 on, the library needs a quarter of the memory.
 	verifyBatch = 128
 	// longestQueued is how long a post may stay in the queue, where other connections' posts can overtake it.
@@ -81,7 +85,7 @@ type Config struct {
 type Intake struct {
 	Config
 	queue    *admit.Queue[*post]
-	underWay admit.Quota[poster]
+	underWay quotas
 	// readers bounds the ballots of settled epochs that are looked up at once.
 	readers *admit.Gate
 	distant *distantBallots
@@ -89,12 +93,6 @@ type Intake struct {
 	unbacked atomic.Uint64
 	// lastApplied holds, by a key's first two bytes, the log index by which its last post was applied.
 	lastApplied [1 << 16]atomic.Uint64
-}
-
-// poster is a key, with its ballots counted apart from its other posts.
-type poster struct {
-	key    protocol.Key
-	ballot bool
 }
 
 // New returns an intake, which takes posts while Run runs.
@@ -170,11 +168,8 @@ func (p *post) preview(view *ledger.View) {
 // submit proposes a post, and calls finish once it has its result. Its key's quota
 // stays taken until then, even if the client leaves.
 func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.View, finish func()) {
-	who, quota := poster{key: p.signer, ballot: p.command.GetBallot() != nil}, int64(postsPerKey)
-	if who.ballot {
-		quota = ballotsPerKey
-	}
-	if !s.underWay.Take(who, quota) {
+	who, taken := s.underWay.take(p)
+	if !taken {
 		p.result = ledger.Result{Err: errKeyBusy}
 		finish()
 		return
@@ -185,13 +180,13 @@ func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.Vie
 		p.preview(s.Core.View())
 	}
 	if !p.result.NeedsEntry() {
-		s.underWay.Return(who)
+		s.underWay.giveBack(who)
 		finish()
 		return
 	}
 	s.Core.Submit(verified, func(result ledger.Result) {
 		lastApplied.Store(s.Core.View().Index())
-		s.underWay.Return(who)
+		s.underWay.giveBack(who)
 		p.result = result
 		finish()
 	})

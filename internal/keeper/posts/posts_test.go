@@ -1,6 +1,7 @@
 package posts
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -53,6 +54,37 @@ func TestACopyIsNotLoggedIfItsPostWasAppliedWhileItWasVerified(t *testing.T) {
 	s.submit(second, verified, before, func() {})
 	if core.submitted.Load() != 1 || !first.result.Changes || second.result.Changes {
 		t.Errorf("%d were submitted, with the results %+v and %+v", core.submitted.Load(), first.result, second.result)
+	}
+}
+
+// heldCore applies nothing, so all that is submitted stays under way.
+type heldCore struct{ instantCore }
+
+func (c *heldCore) Submit(ledger.Verified, func(ledger.Result)) { c.submitted.Add(1) }
+
+func TestAKeyMayHaveManySmallOrdersUnderWayButFewCopiesOrLargeOnes(t *testing.T) {
+	const posted = smallOrdersPerKey + 1
+	for name, c := range map[string]struct{ ids, rows, want int }{
+		"distinct small orders": {ids: posted, rows: 1, want: smallOrdersPerKey},
+		"copies of one":         {ids: 1, rows: 1, want: postsPerKey},
+		"distinct large orders": {ids: posted, rows: smallOrderBytes / len(protocol.Key{}), want: postsPerKey},
+	} {
+		core := &heldCore{instantCore{Net: ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}})}}
+		s, view := New(Config{Network: core.Network, Core: core}), core.View()
+		rows := slices.Repeat([]*pb.Transfer{{Host: core.Hosts[0].Public(), Credit: 1}}, c.rows)
+		refused := 0
+		for i := range posted {
+			order := core.Operator.Order(&pb.Order{Id: fmt.Sprint("credit-", i%c.ids), Epoch: 1, SeenIndex: view.Index(), Transfers: rows})
+			p := s.newPost(view, &pb.Command{Kind: &pb.Command_Order{Order: order}})
+			p.preview(view)
+			s.submit(p, ledger.Verified{}, view, func() {})
+			if pb.ReasonOf(p.result.Err) == pb.Reason_REASON_OVERLOADED {
+				refused++
+			}
+		}
+		if submitted := int(core.submitted.Load()); submitted != c.want || refused != posted-c.want {
+			t.Errorf("of %d %s, %d are under way and %d were refused", posted, name, submitted, refused)
+		}
 	}
 }
 
