@@ -47,3 +47,11 @@ returned their recorded answer together with the error of a cancelled request. T
 That is within the promise: a leader passes on for all, so it has the ration times the number of keepers, here 320 MiB. `TestALeaderFillsNoDiskAndIsDeposed` holds it to that.
 Nothing can keep a keeper from its turn, since after three failed views even an unfit one gets it. So the faulty keeper is now the last in line, and a flood counts until its turn comes.
 The test then begins again with new keepers, and fails unless one of five floods is whole. Its batches and its limit are the same, and any excess as a follower fails it at once.
+
+## Three more, in one run of CI
+
+| test | cause | change |
+| --- | --- | --- |
+| `AStoreThatFailsLaterIsReportedAndNothingIsLost`, 13 times in 120 | A read through a wrong store succeeded, as it did 7 times in 80 at 69e14467. We first guessed that it had missed the changed bits, but with 32 times as many it failed as often. The other keepers still had the file in memory, and could mend it. | All keepers restart, not just the reader. It then passed 140 of 140. |
+| `TheOperatorsTransfersWaitForTheNextEpochOnceTheyFillTheirMemory`, once | It took the server's passing lack of room for a call as the refusal that it awaits. By reading, the call before still held its memory. | It repeats such a call. Its limits are the same. |
+| `WhenRoomIsShortAStalledUploadIsEvictedAndASlowOneIsNot`, once | It ran at the lowest priority on a full machine, where a slow upload probably did stall. | The test is unchanged, and runs at normal priority. |

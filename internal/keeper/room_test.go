@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper"
@@ -28,7 +29,12 @@ func TestTheOperatorsTransfersWaitForTheNextEpochOnceTheyFillTheirMemory(t *test
 	rows := slices.Repeat([]*pb.Transfer{{Host: c.Hosts[0].Public(), Credit: 1}}, protocol.MaxTransfers)
 	give := func(order *pb.Order) error {
 		order.Epoch = c.Epoch().GetNumber()
-		_, err := c.Client.At(1).PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)})
+		var err error
+		// The server frees a call's memory just after it has answered, and may refuse the next until then.
+		c.Until("the server has room for the call", func() bool {
+			_, err = c.Client.At(1).PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)})
+			return err == nil || !strings.Contains(err.Error(), "no room for more calls")
+		})
 		return err
 	}
 	credit := func(number int) error { return give(&pb.Order{Id: fmt.Sprint(number), Transfers: rows}) }

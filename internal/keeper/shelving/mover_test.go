@@ -61,7 +61,8 @@ func TestAStoreThatFailsLaterIsReportedAndNothingIsLost(t *testing.T) {
 	for _, fault := range []buckettest.Fault{buckettest.Down, buckettest.Hung, buckettest.Wrong} {
 		withArchives(t, func(t *testing.T, a *archives) {
 			a.runAWhile(a.keepers[:]...)
-			k := a.restartFirst()
+			a.loseEverywhere(nil) // or another keeper could mend the first one's file from its memory
+			k := a.keepers[0]
 			for _, now := range []buckettest.Fault{fault, buckettest.None} {
 				for _, k := range a.keepers {
 					k.server.Fail(now)
