@@ -61,7 +61,7 @@ func makeCall(ctx context.Context, c *Client, name string) error {
 func TestNoCallEndsOnOneKeepersRefusal(t *testing.T) {
 	testmode.Full(t)
 	notTheClients := []string{"Ask", "Follow", "Forward", "PassNotes", "StreamBulletins", "ReadClocks", "FollowSigner", "SignClock", "Introduce", "Generate", "Install"}
-	for name, taken := range words {
+	for name, taken := range trustLevels {
 		// TestOneFaultyKeeperCostsItsHostNoPay has the refusals that a host checks.
 		if taken == byItsCaller && name != "PostOrder" && name != "ListAccounts" || slices.Contains(notTheClients, name) {
 			continue

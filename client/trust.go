@@ -9,12 +9,12 @@ import (
 	"kestrelgrid.example/assay/internal/wire/envelope"
 )
 
-// word says whose word a call takes for its answer.
-type word int
+// trustLevel says whose word a call takes for its answer.
+type trustLevel int
 
 const (
 	// Two keepers must give the same answer. That also holds for a call that the table lacks.
-	twoKeepers word = iota
+	twoKeepers trustLevel = iota
 	// The caller confirms the whole of which it is a part: an order, a list in pages, or a [HostSession]'s calls.
 	byItsCaller
 	// It is two keepers' word for a [Client.Wary] client, which is what signs or stores anything. Any other only shows it, and takes one's.
@@ -29,8 +29,8 @@ const (
 	proven
 )
 
-// words says whose word each call of the schema takes. docs/security.md has the same table for readers.
-var words = map[string]word{
+// trustLevels says whose word each call of the schema takes. docs/security.md has the same table for readers.
+var trustLevels = map[string]trustLevel{
 	"GetSettings":     twoKeepers,
 	"PostGoodbye":     twoKeepers,
 	"PostInstruction": twoKeepers,
@@ -120,16 +120,16 @@ func call[R proto.Message](ctx context.Context, c *Client, request proto.Message
 		return callOne(ctx, keeper, request, waitMs, send)
 	}
 	name := callOf(request)
-	if words[name] == byItsCaller || ctx.Value(confirming{}) != nil {
+	if trustLevels[name] == byItsCaller || ctx.Value(confirming{}) != nil {
 		return ask(ctx, c)
 	}
 	n := need[R]{isPost: strings.HasPrefix(name, "Post"), held: heldFor(waitMs)}
-	switch word := words[name]; {
-	case word == proven:
+	switch level := trustLevels[name]; {
+	case level == proven:
 		n.proven = isAny
-	case word == oneKeeper, word == twoKeepersIfWary && !c.wary:
+	case level == oneKeeper, level == twoKeepersIfWary && !c.wary:
 		n.proven, n.alone = isAny, ifReachable[R](c)
-	case word == twoIfReachable, word == twoIfReachableOrWary && !c.wary:
+	case level == twoIfReachable, level == twoIfReachableOrWary && !c.wary:
 		n.alone = ifReachable[R](c)
 	}
 	return confirm(ctx, c, ask, n)

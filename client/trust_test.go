@@ -30,11 +30,11 @@ func TestTheTableSaysWhoseWordEachCallTakes(t *testing.T) {
 		}
 	}
 	for _, call := range calls {
-		if _, listed := words[call]; !listed {
-			t.Errorf("the table of words lacks %s", call)
+		if _, listed := trustLevels[call]; !listed {
+			t.Errorf("the table of trust levels lacks %s", call)
 		}
 	}
-	for call := range words {
+	for call := range trustLevels {
 		if !slices.Contains(calls, call) {
 			t.Errorf("the schema lacks %s", call)
 		}
@@ -95,7 +95,7 @@ func withstandsEveryLie[Q any, R proto.Message](truth R, lookUp func(*Client, co
 			lie.Tell(told)
 			liar.says(told)
 			for _, asker := range []*Client{c, c.Wary()} {
-				if !asker.wary && words[callOf(any(new(Q)).(proto.Message))] == twoKeepersIfWary {
+				if !asker.wary && trustLevels[callOf(any(new(Q)).(proto.Message))] == twoKeepersIfWary {
 					continue
 				}
 				if got, err := lookUp(asker, t.Context(), new(Q)); err != nil || !proto.Equal(got, want) {

@@ -16,7 +16,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -130,13 +130,13 @@ func TestAHundredThousandEncryptedAddressesArePaid(t *testing.T) {
 	p.TakeAddresses(time.Hour)
 	p.settle()
 	books := p.lastCheckpoint()
-	earned, added := make([]weights.Amount, accounts), make([]*pb.Account, accounts)
+	earned, added := make([]csvfile.Amount, accounts), make([]*pb.Account, accounts)
 	parallel.Runs(accounts, 1000, func(from, to int) {
 		for i := from; i < to; i++ {
 			key := protocol.Signer{Key: protocol.DeriveKey(fmt.Append(nil, "payee", i), false)}.Public()
 			tag, encrypted, err := address.Encrypt(fmt.Sprint("payee-", i), books.GetAddressKeys()[0], key, key)
 			added[i] = &pb.Account{Key: key, Balance: 7, Earnings: 7, Payee: &pb.Payee{Address: get(tag, err), Encrypted: encrypted}}
-			earned[i] = weights.Amount{Key: key, Amount: 7}
+			earned[i] = csvfile.Amount{Key: key, Amount: 7}
 		}
 	})
 	books.Accounts = append(books.Accounts, added...)

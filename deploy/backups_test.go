@@ -21,7 +21,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/testmode"
@@ -115,7 +115,7 @@ func impatient(t *testing.T, c *keepertest.Cluster, file *pb.Network) operator.O
 }
 
 func debit(t *testing.T, o operator.Operator, id string) error {
-	_, err := o.Transfer(t.Context(), id, []weights.Amount{{Name: "host-1", Amount: 7}}, operator.Debit)
+	_, err := o.Transfer(t.Context(), id, []csvfile.Amount{{Name: "host-1", Amount: 7}}, operator.Debit)
 	return err
 }
 
@@ -136,7 +136,7 @@ func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
 	relayed, acme := proto.CloneOf(n.Network), n.NewHost("acme")
 	relayed.Relays = n.relays
 	direct, throughRelay := impatient(t, n.Cluster, n.Network), impatient(t, n.Cluster, relayed)
-	deposit := []weights.Amount{{Name: acme.Name, Key: acme.Public(), Amount: 1_000_000}}
+	deposit := []csvfile.Amount{{Name: acme.Name, Key: acme.Public(), Amount: 1_000_000}}
 	get(n.AsOperator().Transfer(ctx, "deposit", deposit, operator.Credit))
 	consent := n.Operator.Approve(n.Hosts[0].Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()}))
 	drafter := get(owner.NewDrafter(ctx, n.Client, acme.Name))
@@ -146,7 +146,7 @@ func TestNoOrderOnFundsSucceedsWhileTheBackupHangsAndEpochsGoOn(t *testing.T) {
 	}
 
 	d.hangs.Lock()
-	_, err := direct.Transfer(ctx, "too much", []weights.Amount{{Name: "host-1", Amount: 1 << 60, Deposit: true}}, operator.Debit)
+	_, err := direct.Transfer(ctx, "too much", []csvfile.Amount{{Name: "host-1", Amount: 1 << 60, Deposit: true}}, operator.Debit)
 	wantWithheld(t, "a refusal", err)
 	for way, o := range map[string]operator.Operator{"directly": direct, "through a relay": throughRelay} {
 		wantWithheld(t, "a debit "+way, debit(t, o, "payout"))

@@ -16,7 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/testnet/proxy"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -48,7 +48,7 @@ func (s *sites) place(t *testing.T, id uint64, config *keeper.Config) {
 // creditSteadily begins 50 credits a second until stop is called, and counts those that succeed.
 func creditSteadily(t *testing.T, c *keepertest.Cluster) (credited *atomic.Int64, stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
-	o, row, credited := c.AsOperator(), []weights.Amount{{Key: c.Hosts[1].Public(), Amount: 1}}, new(atomic.Int64)
+	o, row, credited := c.AsOperator(), []csvfile.Amount{{Key: c.Hosts[1].Public(), Amount: 1}}, new(atomic.Int64)
 	var credits sync.WaitGroup
 	credits.Go(func() {
 		for i, tick := 0, time.Tick(time.Second/50); ctx.Err() == nil; i++ {

@@ -17,7 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
@@ -122,8 +122,8 @@ func newDoomed(t *testing.T, bin string) *doomed {
 		}
 	}}))
 	get(0, d.AsOperator().AddBackups(t.Context(), 0, 1))
-	deposit := weights.Amount{Name: ownersName, Key: d.NewHost(ownersName).Public(), Amount: 1_000_000}
-	get(d.AsOperator().Transfer(t.Context(), "deposit", []weights.Amount{deposit}, operator.Credit))
+	deposit := csvfile.Amount{Name: ownersName, Key: d.NewHost(ownersName).Public(), Amount: 1_000_000}
+	get(d.AsOperator().Transfer(t.Context(), "deposit", []csvfile.Amount{deposit}, operator.Credit))
 	d.deposits = d.held()
 	d.Play()
 	d.finish()

@@ -14,7 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -174,7 +174,7 @@ func TestAHostThatIsShortOfFundsAlertsUntilItIsCredited(t *testing.T) {
 	const minutes = 6
 	n := newNetwork(t, keepertest.Options{Newcomers: 1})
 	transfer := func(id string, amount uint64, direction operator.Direction) {
-		get(n.AsOperator().Transfer(t.Context(), id, []weights.Amount{{Name: "host-4", Amount: amount}}, direction))
+		get(n.AsOperator().Transfer(t.Context(), id, []csvfile.Amount{{Name: "host-4", Amount: amount}}, direction))
 	}
 	n.nodes = nil
 	p := n.prometheus()

@@ -13,8 +13,8 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/operator/signing"
-	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -29,7 +29,7 @@ func TestEachUseOfKeysThatMayBeAThiefsAlerts(t *testing.T) {
 
 	terms := &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: 100, Until: n.Leader().GetAppliedAt() + (24 * time.Hour).Milliseconds()}
 	get(0, o.Grant(ctx, terms, clerk))
-	get(o.With(clerk).Transfer(ctx, "a", []weights.Amount{{Key: n.Hosts[0].Public(), Amount: 81}}, operator.Credit))
+	get(o.With(clerk).Transfer(ctx, "a", []csvfile.Amount{{Key: n.Hosts[0].Public(), Amount: 81}}, operator.Credit))
 	_, _, err := o.With(recovery).Recover(ctx, true)
 	get(0, err)
 	n.prometheus().scrape(2).wantFiring("AssayGrantNearLimit", "AssayGrantEnding", "AssayRecoveryWaits")
@@ -40,7 +40,7 @@ func TestAMachineAlertsWhileItsOwnerIsTakenOver(t *testing.T) {
 	n, ctx := newNetwork(t, keepertest.Options{}), t.Context()
 	owner, recovery := n.NewHost("owner").Signer, n.NewHost("recovery").Signer
 	recovery.For = owner.Public()
-	get(n.AsOperator().Transfer(ctx, "a", []weights.Amount{{Key: owner.Public(), Amount: 1 << 40}}, operator.Credit))
+	get(n.AsOperator().Transfer(ctx, "a", []csvfile.Amount{{Key: owner.Public(), Amount: 1 << 40}}, operator.Credit))
 	consent := n.Operator.Approve(n.Hosts[0].Consent(&pb.Consent{Epoch: 1, Owner: owner.Public()}))
 	for _, order := range []*pb.OwnerOrder{
 		{Nonce: 1, Machine: consent.GetHost(), Consent: consent},
@@ -68,8 +68,8 @@ func TestAStolenDepositKeyGetsNoCashBeforeAnAlertAndADelay(t *testing.T) {
 	n.TakeAddresses(delay)
 	get(0, o.Grant(ctx, &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: 1000}, clerk))
 	// The thief stays far below the limit, and takes the ID and amount of another's real deposit.
-	get(o.With(clerk).Transfer(ctx, "a", []weights.Amount{{Key: n.Hosts[0].Public(), Amount: 5}}, operator.Credit))
-	get(o.With(clerk).Transfer(ctx, "b", []weights.Amount{{Key: thief.Public(), Amount: 7}}, operator.Credit))
+	get(o.With(clerk).Transfer(ctx, "a", []csvfile.Amount{{Key: n.Hosts[0].Public(), Amount: 5}}, operator.Credit))
+	get(o.With(clerk).Transfer(ctx, "b", []csvfile.Amount{{Key: thief.Public(), Amount: 7}}, operator.Credit))
 	parts := n.AddressOf(thief.Public(), "thief")
 	parts.Withdrawal = new(uint64(7))
 	get(0, n.Client.Instruct(ctx, thief.Signer, parts))

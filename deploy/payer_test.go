@@ -16,8 +16,8 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/operator/signing"
-	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -143,17 +143,17 @@ func (p payer) payments() (all []payment) {
 }
 
 // earn gives so many new accounts earnings.
-func (p payer) earn(id string, count int, amount func(i int) uint64) []weights.Amount {
-	earned := make([]weights.Amount, count)
+func (p payer) earn(id string, count int, amount func(i int) uint64) []csvfile.Amount {
+	earned := make([]csvfile.Amount, count)
 	for i := range earned {
-		earned[i] = weights.Amount{Key: p.NewHost(fmt.Sprint("payee-", i)).Public(), Amount: amount(i), Earnings: true}
+		earned[i] = csvfile.Amount{Key: p.NewHost(fmt.Sprint("payee-", i)).Public(), Amount: amount(i), Earnings: true}
 	}
 	get(p.AsOperator().Transfer(p.t.Context(), id, earned, operator.Credit))
 	return earned
 }
 
 // unaccounted returns, by key, what is neither earnings on the record nor a payment that has stayed with its payee.
-func (p payer) unaccounted(earned []weights.Amount) map[string]int64 {
+func (p payer) unaccounted(earned []csvfile.Amount) map[string]int64 {
 	sums := map[string]int64{}
 	for _, row := range earned {
 		sums[fmt.Sprintf("%x", row.Key)] += int64(row.Amount)
@@ -170,14 +170,14 @@ func (p payer) unaccounted(earned []weights.Amount) map[string]int64 {
 	return sums
 }
 
-func (p payer) wantAccounted(earned []weights.Amount) {
+func (p payer) wantAccounted(earned []csvfile.Amount) {
 	p.t.Helper()
 	if missing := p.unaccounted(earned); len(missing) > 0 {
 		p.t.Fatalf("these debits were not sent or returned just once: %.500v", fmt.Sprint(missing))
 	}
 }
 
-func (p payer) wantAllPaid(earned []weights.Amount) {
+func (p payer) wantAllPaid(earned []csvfile.Amount) {
 	p.t.Helper()
 	p.wantAccounted(earned)
 	if left := get(operator.Earners(p.t.Context(), p.Client)); len(left) > 0 {

@@ -9,7 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -86,8 +86,8 @@ func (p payer) lastCheckpoint() (last *pb.Checkpoint) {
 func TestPayoutsAreMadeExactlyOnceInAnyOrderAndAcrossARefounding(t *testing.T) {
 	const ownersDeposit = 1_000_000
 	p, ctx := newPayer(t, keepertest.New(t, keepertest.Options{})), t.Context()
-	deposit := weights.Amount{Name: ownersName, Key: p.NewHost(ownersName).Public(), Amount: ownersDeposit}
-	get(p.AsOperator().Transfer(ctx, "deposit", []weights.Amount{deposit}, operator.Credit))
+	deposit := csvfile.Amount{Name: ownersName, Key: p.NewHost(ownersName).Public(), Amount: ownersDeposit}
+	get(p.AsOperator().Transfer(ctx, "deposit", []csvfile.Amount{deposit}, operator.Credit))
 	deposits := p.held()
 
 	// A later payout overtakes one, and an adoption another.
@@ -123,7 +123,7 @@ func TestPayoutsAreMadeExactlyOnceInAnyOrderAndAcrossARefounding(t *testing.T) {
 		if name == adopted {
 			name = ownersName
 		}
-		rows := []weights.Amount{{Name: name, Amount: uint64(amount), Earnings: true}}
+		rows := []csvfile.Amount{{Name: name, Amount: uint64(amount), Earnings: true}}
 		get(p.AsOperator().Transfer(ctx, "lost rewards of "+name, rows, operator.Credit))
 	}
 	p.Play()

@@ -15,7 +15,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -30,7 +30,7 @@ func TestPayoutsAreMadeExactlyOnceThroughCrashes(t *testing.T) {
 	c.Play()
 	p.writeOnly("second")
 	short := get(c.Client.GetAccount(ctx, &pb.GetAccountRequest{Host: "host-0"})).GetAccount()
-	get(c.AsOperator().Transfer(ctx, "drain", []weights.Amount{{Key: short.GetKey(), Amount: short.GetBalance()}}, operator.Debit))
+	get(c.AsOperator().Transfer(ctx, "drain", []csvfile.Amount{{Key: short.GetKey(), Amount: short.GetBalance()}}, operator.Debit))
 	c.Stop(c.Leader().GetKeeper())
 	for range 2 {
 		t.Logf("the second payout crashed %d times", p.crashUntilDone())
@@ -61,7 +61,7 @@ func TestDebitsEqualWhatIsSentOrReturnedWhateverTheBankAndTheRunsDo(t *testing.T
 	const accounts, rounds = 40, 30
 	random := rand.New(rand.NewPCG(3, 4))
 	p := newPayer(t, keepertest.New(t, keepertest.Options{Keepers: 3}))
-	var earned []weights.Amount
+	var earned []csvfile.Amount
 	successes := 0
 	for round := range rounds {
 		earned = append(earned, p.earn(fmt.Sprint("earned-", round), accounts, func(int) uint64 { return 1 + random.Uint64N(100) })...)
@@ -185,7 +185,7 @@ bank() { echo "$1-$(key "$1" $2),$(row "$1" $2),,$3" >>bank.log; }
 mark() { printf '\n%s\n' "$(key "$@")" >>"payouts/$1.sent"; }
 credit() { assay credit --operator-key bounce.key --earnings --force --id "${1##*/}-$(key "$@")" "$(key "$@")" 100; }
 `
-	var earned []weights.Amount
+	var earned []csvfile.Amount
 	for i, state := range []string{
 		// All is debited and nothing sent, under a name with slashes.
 		"take 2027/01/09",
@@ -282,7 +282,7 @@ func TestReconcilingSendsNoDebitThatTooFewKeepersHave(t *testing.T) {
 func TestALostDebitIsNotRepeatedBeforeTheLostReturnThatItPaid(t *testing.T) {
 	t.Parallel()
 	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
-	earned := []weights.Amount{{Key: p.Hosts[0].Public(), Amount: 100, Earnings: true}}
+	earned := []csvfile.Amount{{Key: p.Hosts[0].Public(), Amount: 100, Earnings: true}}
 	p.TakeAddresses(time.Millisecond)
 	p.settle()
 	get(p.AsOperator().Transfer(t.Context(), "earned", earned, operator.Credit))

@@ -9,7 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -26,7 +26,7 @@ func TestWithdrawalsAreServedOnceThroughCrashesAndARefounding(t *testing.T) {
 			get(0, p.Client.Instruct(ctx, h.Signer, parts))
 		}
 	}
-	get(p.AsOperator().Transfer(ctx, "bystander", []weights.Amount{{Name: ownersName, Key: p.NewHost(ownersName).Public(), Amount: 1}}, operator.Credit))
+	get(p.AsOperator().Transfer(ctx, "bystander", []csvfile.Amount{{Name: ownersName, Key: p.NewHost(ownersName).Public(), Amount: 1}}, operator.Credit))
 	deposits := p.held()
 	p.TakeAddresses(time.Second)
 	p.Play()

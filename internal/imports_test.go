@@ -18,11 +18,11 @@ import (
 var layers = [][]string{
 	{"internal/support"},
 	{"beacon committee odds proof proto protocol puzzle scenarios vectors vote"},
-	{"internal/ledger internal/legacy", "internal/storage", "internal/wire", "internal/consensus/pki", "internal/record/results", "internal/operator/weights"},
+	{"internal/ledger internal/legacy", "internal/storage", "internal/wire", "internal/consensus/pki", "internal/inspect/results", "internal/operator/csvfile"},
 	{"internal/consensus internal/legacy/handover internal/legacy/replica", "client"},
 	{"internal/setup", "internal/serve", "internal/owner"},
-	{"internal/keeper", "internal/relay", "internal/host"},
-	{"internal/operator", "internal/record"},
+	{"internal/keeper internal/legacy/migrate", "internal/relay", "internal/host"},
+	{"internal/operator", "internal/inspect"},
 	{"cmd"},
 	{"internal/lab"},
 	{"bench deploy docs examples experiments"},
@@ -34,9 +34,9 @@ var labCommands = regexp.MustCompile(`^cmd/assay/(check|demo|observe|run|serverf
 // usesLegacy lists all that may import internal/legacy, but for the lab.
 var usesLegacy = regexp.MustCompile("^(" + strings.Join([]string{
 	// The handover from Raft, and the upgrade from rules 1 to 4.
-	`internal/(keeper/(replica|keeper|core/core|closing/\w+)|setup/log|ledger/(upgrade|ledger|state|digest))`, `cmd/assay/keeperupgrade`,
+	`internal/(keeper/(replica|keeper|upgrade|core/core)|setup/log|ledger/(upgrade|ledger|state|digest))`, `cmd/assay/keeperupgrade`,
 	// Stored epochs of earlier rules, and their audits.
-	`internal/keeper/epochs/(store|replay|lines_old|openings)`, `internal/operator/backup/(read|replay)`, `internal/record/audit/\w+`,
+	`internal/keeper/epochs/(store|replay|lines_old|openings)`, `internal/operator/backup/(read|replay)`, `internal/inspect/audit/\w+`,
 	// Errors that all versions of the rules share.
 	`internal/ledger/(beacon|court/ballot)`,
 	`internal/legacy/.*`,

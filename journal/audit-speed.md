@@ -3,7 +3,7 @@
 Of the commands that read an epoch of 100,000 hosts, the audit was the slowest. Under rules 3 it also has 12.8 million tags to mark.
 
 All figures are with `GOMAXPROCS=8` on a shared 32-core EPYC, at load averages from 40 to 270. CPU times are steadier than wall times.
-The epochs are those of `BenchmarkScale` in `internal/record/explorer`, one run a cell unless more are listed.
+The epochs are those of `BenchmarkScale` in `internal/inspect/explorer`, one run a cell unless more are listed.
 
 | wall / own CPU, s | 5291f35, rules 2 | now, rules 3, two runs |
 | --- | --- | --- |

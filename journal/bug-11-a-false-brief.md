@@ -26,7 +26,7 @@ earlier entry. The rules need no such search: they refuse that ballot too, and n
 **Elsewhere.** A host also takes the challenge, the settings and the seal from one keeper. It checks them against the seal's ID, which
 its ballot names. A false finding only makes it vote the zero tag, which is no offence.
 
-**Tests.** `TestAFalseBriefBurnsNothingAndIsReported` in `internal/record/audit` plays both rounds, and shows that the same votes on the
+**Tests.** `TestAFalseBriefBurnsNothingAndIsReported` in `internal/inspect/audit` plays both rounds, and shows that the same votes on the
 true brief still burn. `TestABallotThatACallOvertookBlamesNoKeeper` is beside it. `verifier/test/strays.test.ts` has both verifiers name
 such a ballot under rules 3 and 4, and the invented networks now log overtaken ballots.
 

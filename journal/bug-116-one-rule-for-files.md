@@ -24,6 +24,6 @@ The same tester got a false deposit past the auditor, with a line inside a bank'
 
 **What no reader sees.** A slip that leaves one valid reading, such as a zero too many with no comma. A total that is given catches it.
 
-**Checked.** The hosts', amounts', fleet's and bank's files were saved again in 255 ways. None was misread. 58 were refused, each with its cause: a cell that is no plain number (`n/a`, `$1500`, full-width digits), `12,000` or `12.000`, a row of totals or units, a Markdown fence, or no rows. The tests are in `internal/operator/weights/doubts_test.go` and `quotes_test.go`.
+**Checked.** The hosts', amounts', fleet's and bank's files were saved again in 255 ways. None was misread. 58 were refused, each with its cause: a cell that is no plain number (`n/a`, `$1500`, full-width digits), `12,000` or `12.000`, a row of totals or units, a Markdown fence, or no rows. The tests are in `internal/operator/csvfile/doubts_test.go` and `quotes_test.go`.
 
 **Tests that changed.** The lists of `TestARowThatHasAnAmountInBothReadingsNeedsATotal` that had to be read with no flag now need a total. So do `amount,name` over `2,500`, and seven of the notes in `TestQuotedCellsOfSeveralLinesAreRead`. A fleet's unread column of `USD 5000` is no longer taken for allowances, and is named as ignored.

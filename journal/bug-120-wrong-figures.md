@@ -8,7 +8,7 @@ Model testers found these by using the product as a new market would.
 | `explain` said that no host lost pay, while one was paid 9,280 of 10,000. | A loss with no known cause was skipped. | Every shortfall counts, and a weight under the pace is a cause. | `TestAnEpochCountsWhatAFadedWeightCosts` |
 | A frozen host had "earnings 0". | Only the payable part was shown. | Both are. | `TestAFrozenHostsEarningsAreShownThoughNoneCanBePaid` |
 | A reward went from 0 to 100,000 with no `--force`. | The guard compares two rewards. | A first reward shows what an epoch would cost, and needs `--force`. | `TestAFirstRewardShowsItsCostAndNeedsForce` |
-| The explorer said "All was well" after an outage, and "All is well" while 36% were silent. | It looked only at the counts, after the deadline. | It reports restarts, outages and a slow seed, and a silent third from the midpoint on. | `internal/record/explorer/health_test.go` |
+| The explorer said "All was well" after an outage, and "All is well" while 36% were silent. | It looked only at the counts, after the deadline. | It reports restarts, outages and a slow seed, and a silent third from the midpoint on. | `internal/inspect/explorer/health_test.go` |
 | Invalid votes had the words of silence. | A payout only counts the slots that were done. | The census counts invalid votes on sound claims. | `TestTheListOfHostsGivesTheSlotsThatWerePaid` |
 | A bucket's secret was cut at `#`. | minio reads the file with ini's defaults. | We read it with the same library, and comments need a space. `credential_process` and SSO, which the manual never offered, are gone with that. | `TestASecretInAFileIsReadWholeAndMayChange` |
 

@@ -9,6 +9,6 @@
 **Fix.** Beside a `name` column, `host` is read as the key if it starts with one. Beside a key the apostrophe is undone, but only in a text that the product could have written, so `'t Hooft` stays.
 A row of amounts with such a name and no key is refused. Always undoing it would only have moved the mistake to files that people type. The first version did that to hosts files with a `key` column, and the finder's script caught it, so those are read as typed.
 
-**Tests.** `TestAnEscapedNameCreditsNoOtherAccount` in `cmd/assay`, `TestNamesAreReadAsTheyWereMeant` in `internal/operator/weights`, and a seeded round trip in `internal/support/formula`.
+**Tests.** `TestAnEscapedNameCreditsNoOtherAccount` in `cmd/assay`, `TestNamesAreReadAsTheyWereMeant` in `internal/operator/csvfile`, and a seeded round trip in `internal/support/formula`.
 
 **Cost.** In a file of amounts, the name `'=1` must be written `''=1`.

@@ -13,6 +13,6 @@ Refusing sums that are too exact to be chance was rejected: among 4,000 hosts wi
 
 **No rule can do the rest.** In `a,100 / b,200 / c,300`, with more rows below, `c` is a host in one sheet and a subtotal in another, and the bytes are the same.
 
-**Test.** `TestInitTakesNoSubtotalForAHost` in `cmd/assay`, and the table in `internal/operator/weights/subtotals_test.go`.
+**Test.** `TestInitTakesNoSubtotalForAHost` in `cmd/assay`, and the table in `internal/operator/csvfile/subtotals_test.go`.
 
 **Cost.** A real host that is such a sum, and is oddly named, must be moved or given its key.

@@ -11,7 +11,7 @@ nil, and so silently left out the validator's second-round duties.
 
 **Fix.** `vote.RecordedRound` gives readers every round that the record can show. The duties are listed again too.
 
-**Tests.** `TestASecondCommitteeThatSatBeforeAnUpgradeIsTold` in `internal/record/explain` and `...IsDrawn` in `internal/record/explorer`.
+**Tests.** `TestASecondCommitteeThatSatBeforeAnUpgradeIsTold` in `internal/inspect/explain` and `...IsDrawn` in `internal/inspect/explorer`.
 Both panic with `NewRound` in its place. The first try at them used a committee of 16, which no network can have, and so reached only
 the check of the settings and not the bug.
 

@@ -10,7 +10,7 @@ to another goroutine lost that. We listed every `go`, `Go` and `AfterFunc` in th
 A page that panics gets status 500, and the stack goes to the log and not to the viewer. Applying the log does not use it: a panic
 there still halts the keeper. A relay answers its readers on their own goroutines, so it needed nothing.
 
-**Tests.** A planted panic in each: `panic_test.go` in `internal/record/explorer` and in `internal/keeper/uplink`, `statements` and
+**Tests.** A planted panic in each: `panic_test.go` in `internal/inspect/explorer` and in `internal/keeper/uplink`, `statements` and
 `prover`. Without the catch each ends the test's process. The explorer's test first failed with the fix in place, since a failed census
 is kept for a second before another is taken. It now waits for that.
 

@@ -15,7 +15,7 @@ not checked unless the epoch before is given. A signer with no owner, which the 
 **What we did not do.** A checkpoint could carry each machine's consent and its owner's orders. That is a signature or two for every
 account in every checkpoint, and would still not show a key that had been replaced since. Linked epochs show both.
 
-**Tests.** `TestEachForgeryIsCaughtByWhatTheDocsSayAndByNoLess` in `internal/record/audit` makes a real forgery for the rows of "What a forger
+**Tests.** `TestEachForgeryIsCaughtByWhatTheDocsSayAndByNoLess` in `internal/inspect/audit` makes a real forgery for the rows of "What a forger
 can do", checks that it had its effect, and audits it with more and more evidence. It must pass until the page's evidence is given, and
 then fail. `TestTheSecondVerifierCatchesTheSameForgeries` gives the same files to the second verifier. The first row is
 `TestEachPlantedChangeIsNamed`, the false brief [has its own](bug-11-a-false-brief.md), and the watcher's head is in

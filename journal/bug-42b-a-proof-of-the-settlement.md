@@ -11,7 +11,7 @@
 second verifier, which never mentioned the ending, lists it too. Putting the checkpoint into the digest cannot work as it is, since the
 checkpoint holds the hash of that very fact. The next challenge already signs it.
 
-**Tests.** `TestAnEndingThatWasAlteredWithNoKeyIsCaughtByTheNextEpoch` in `internal/record/audit` makes the forgery.
+**Tests.** `TestAnEndingThatWasAlteredWithNoKeyIsCaughtByTheNextEpoch` in `internal/inspect/audit` makes the forgery.
 `TestAProofOfTheSettlementVouchesOnlyForPayouts` in `cmd/assay` uses a real network's proof. Two older tests had pinned the false claim.
 
 **Cost.** No audit ends with an empty list any more.

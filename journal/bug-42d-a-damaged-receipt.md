@@ -8,7 +8,7 @@
 
 **Fix.** A receipt for another epoch is an error only if a keeper of the network file or of an export signed it. Any other is skipped and counted.
 
-**Test.** `TestAReceiptWhoseEpochIsDamagedIsSkippedAndCounted` in `internal/record/audit`. An older test had made its receipt of "another
+**Test.** `TestAReceiptWhoseEpochIsDamagedIsSkippedAndCounted` in `internal/inspect/audit`. An older test had made its receipt of "another
 epoch" by just this damage, and now signs it.
 
 **Cost.** None.

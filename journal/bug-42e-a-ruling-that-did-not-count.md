@@ -12,6 +12,6 @@ still counts only the rulings that counted, so reports of old epochs keep their 
 **What failed.** The first fix looked the claim up while the log was replayed. The view of an open epoch under rules 1 and 2 cannot do
 that, so no old ruling was run at all. `TestChangesPlantedInEpochsOfOldRulesAreNamed` caught it.
 
-**Tests.** "a false ruling that does not count" among the forgeries in `internal/record/audit`, and a row of `verifier/test/strays.test.ts`.
+**Tests.** "a false ruling that does not count" among the forgeries in `internal/inspect/audit`, and a row of `verifier/test/strays.test.ts`.
 
 **Cost.** Samples of late rulings that no other ruling ran. In one stored epoch of rules 1, 13 of 43 rulings had not counted.

@@ -10,6 +10,6 @@ file that was cut short made the audit exit with 1, and the second verifier with
 **Fix.** The page now says it, and both follow: every file that is not hidden, in order of epoch. A file that is cut short or cannot be
 decoded is bad input in both. Exit code 1 accuses the keepers, and a broken download is no evidence against them.
 
-**Tests.** "every file of a folder is read, whatever its name" in `verifier/test/export.test.ts`, and `TestExportCutShortIsBadInput` in `internal/record/audit`.
+**Tests.** "every file of a folder is read, whatever its name" in `verifier/test/export.test.ts`, and `TestExportCutShortIsBadInput` in `internal/inspect/audit`.
 
 **Cost.** A folder of exports may hold nothing else, and a script that took 1 from `assay audit` for a cut file now gets 2.

@@ -9,6 +9,6 @@ A second client for settled reads was the first idea, but its own keeper may be 
 
 **Fix.** A call that is late or refused makes the explorer ask all keepers at once. If none has a quorum, all calls, those under way too, go to the one that has most of the record, until one has. A full budget is then reported as "No quorum".
 
-**Tests.** `TestSettledPagesOpenWhileMostKeepersHang` in `internal/record/explorer`.
+**Tests.** `TestSettledPagesOpenWhileMostKeepersHang` in `internal/inspect/explorer`.
 
 **Cost.** While keepers hang, a page that looks at the open epoch waits 1 to 2 s for the survey.

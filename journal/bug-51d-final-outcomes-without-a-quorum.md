@@ -8,6 +8,6 @@
 
 **Fix.** Both are served from the epoch's facts, which one keeper streams and the explorer keeps. Facts have keys and no names, so a name is known from the census, or from an earlier view of the page.
 
-**Test.** `TestAFinalOutcomeOpensByIndexAndBeforeItsVerdictWithoutAQuorum` in `internal/record/explorer`.
+**Test.** `TestAFinalOutcomeOpensByIndexAndBeforeItsVerdictWithoutAQuorum` in `internal/inspect/explorer`.
 
 **Cost.** 32 bytes a claim in the explorer. An explorer that starts during the outage finds a claim that has only an acceptance by key or index, and not by name.

@@ -17,6 +17,6 @@
 | "69 of 69" slots, and "0 of 54" | one counts votes, the other valid votes that were owed | the list gives both where they differ |
 | an owner's rows did not add up; a plain host was an owner; an unknown key had a page; a funded host had none | a wrong column, and missing cases | each is mended, and the explorer gives `explain`'s reasons for an absent host |
 
-**Tests.** `duties_test.go` in `internal/record/explain`, and `sentences_test.go` in `internal/record/explorer`. Two older tests expected the false "No host matches" and "Not all is well", and now expect the true sentences.
+**Tests.** `duties_test.go` in `internal/inspect/explain`, and `sentences_test.go` in `internal/inspect/explorer`. Two older tests expected the false "No host matches" and "Not all is well", and now expect the true sentences.
 
 **Cost.** A search for a number first looks it up as a name. An account that has never been in a sealed epoch is still not found by part of its name.

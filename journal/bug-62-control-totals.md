@@ -26,4 +26,4 @@ The first fix read `USD 1,200` so too. After a second reader objected, codes of 
  A subtotal that equals two hosts' own figure passes,
 if every other subtotal does too. So does a sheet of amounts whose first group has one row. A total that is given catches all three.
 
-**Tests.** `internal/operator/weights/doubts_test.go`.
+**Tests.** `internal/operator/csvfile/doubts_test.go`.

@@ -8,6 +8,6 @@
 
 **Fix.** If the survey finds a quorum and a silent keeper, calls go to a keeper that serves, for as long as it does. The client takes over for any call that this keeper refuses. A longer limit would have passed the time that a page may take with three of seven hung.
 
-**Test.** `TestTheOpenEpochIsShownWhileTwoOfFiveKeepersHang` in `internal/record/explorer`. Its first forms passed without the fix: they took the order of a client's dials for its order of choice, but a new client dials all keepers at once.
+**Test.** `TestTheOpenEpochIsShownWhileTwoOfFiveKeepersHang` in `internal/inspect/explorer`. Its first forms passed without the fix: they took the order of a client's dials for its order of choice, but a new client dials all keepers at once.
 
 **Cost.** Reads that are under way start again once, when the keeper is chosen.

@@ -5,7 +5,7 @@
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | One false answer late in the work left 28% of the pay. | Outputs belonged to the term, which any answer could end. | The host holds them by job, puzzle, cost and layout, and a later term goes on with them. | `TestALieHalfwayThroughTheWorkDiscardsNone` |
-| A sound keeper that returned in an outage ended the work, with its news from before the challenge. | An older revision stood once the last answer was 30 s old. | The 30 s count from the first older answer. | `TestAKeeperThatReturnsWithOldNewsAfterAnOutageEndsNoTerm` |
+| A sound keeper that returned in an outage ended the work, with its news from before the challenge. | An older revision stood once the last answer was 30 s old. | The 30 s count from the first older answer. | `TestAKeeperThatReturnsWithOldNewsAfterAnOutageEndsNoRun` |
 | A keeper that kept giving an old revision left 0 to 19%. | A second keeper was asked only within a minute. | A revision that falls is put to one within 2 s. | `TestAKeeperThatGivesOnlyOldNewsCostsNoWork` |
 | A false balance idled a host for a minute. | The same. | So are funds that fall. | `TestAFalseBalanceStopsTheWorkOnlyUntilASecondKeeperIsAsked` |
 | In the walk below, old news that named other rules stopped the work. | Rules were checked before the revision. | An older answer is set aside first. | `TestOldNewsOfOtherRulesStopsNoWork` |

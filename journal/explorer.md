@@ -5,7 +5,7 @@
 The three demands pull against each other. Many viewers call for a cache, a cache shows "no verdict" after there is
 one, and a quorum read for each viewer lets viewers load the keepers.
 
-All figures are from `BenchmarkScale` in `internal/record/explorer`: one keeper on a simulated disk, 100,000 hosts,
+All figures are from `BenchmarkScale` in `internal/inspect/explorer`: one keeper on a simulated disk, 100,000 hosts,
 GOMAXPROCS 16, on a shared 32-core EPYC. The load average is given with each, because it turned out to matter.
 
 ## A client, not a part of the keeper
@@ -99,7 +99,7 @@ The limits are shared, so one client that asks for many different pages can make
 
 ## Speed
 
-    go test ./internal/record/explorer -run '^$' -bench Scale -benchtime 1x -hosts 100000    # about 4 min
+    go test ./internal/inspect/explorer -run '^$' -bench Scale -benchtime 1x -hosts 100000    # about 4 min
 
 This plays one epoch of 100,000 honest hosts of equal weight on one real keeper with a simulated disk. The figures are from one run with
 `GOMAXPROCS=8` on the [busy machine](figures-of-versions-3-and-4.md#method), at a load average of 70 to 100.
@@ -132,6 +132,6 @@ the explorer and the viewers shared that machine; run a public explorer on its o
 
 ## Tests
 
-    go test ./internal/record/explorer
-    go test -tags external ./internal/record/explorer                     # needs chromium and tsc on PATH
-    go test -tags external ./internal/record/explorer -screenshots DIR    # also saves what the browser saw
+    go test ./internal/inspect/explorer
+    go test -tags external ./internal/inspect/explorer                     # needs chromium and tsc on PATH
+    go test -tags external ./internal/inspect/explorer -screenshots DIR    # also saves what the browser saw

@@ -97,7 +97,7 @@ first at a load of about 90 and the second at about 15, so only their large chan
 all verdicts 14.5 to 1.8 s, and all pages of hosts 17 to 11 s.
 
 **CSV** ran the pattern that finds formulas over every text cell. Looking for one of its signs first took a row from 10.5 to 4.0 µs
-(`go test ./internal/record/results -bench CSVRow`).
+(`go test ./internal/inspect/results -bench CSVRow`).
 
 A wrong guess: `export` and `audit` were expected to hit a limit on messages or time. Both grew about tenfold, and nothing else failed.
 

@@ -109,7 +109,7 @@ The rules for [a keeper that lags](lagging.md), [the queue](pacing.md#how-much-m
 | `internal/lab` | 13,291 | 16,294 | 4,596 | 4,685 |
 | `internal/ledger` | 7,095 | 7,087 | 3,815 | 3,815 |
 | `internal/operator` | 2,374 | 2,347 | 768 | 768 |
-| `internal/record` | 4,542 | 4,535 | 2,195 | 2,204 |
+| `internal/inspect` | 4,542 | 4,535 | 2,195 | 2,204 |
 | `internal/relay` | 1,736 | 1,218 | 979 | 821 |
 | `internal/serve` | 2,481 | 2,262 | 790 | 790 |
 | `internal/setup` | 1,176 | 1,203 | 460 | 460 |
@@ -122,7 +122,7 @@ The rules for [a keeper that lags](lagging.md), [the queue](pacing.md#how-much-m
 There are 742 fewer lines of code, where we aimed for 2,000, and 575 more of tests. The fault check moved from `experiments` into the lab.
 **The whole fall comes from tools.** Without the first row and the lab, the code grew by 300 lines.
 
-The last pass read the scenario runner, the fault check, the commands, the frozen rules and most of the host, the operator's tools and `internal/record`. A script also listed every field that nothing sets or reads, and every function that only tests call.
+The last pass read the scenario runner, the fault check, the commands, the frozen rules and most of the host, the operator's tools and `internal/inspect`. A script also listed every field that nothing sets or reads, and every function that only tests call.
 
 | change | code | tests |
 | --- | --- | --- |

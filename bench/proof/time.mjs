@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 
-const bundle = new URL("../../internal/record/explorer/assets/assay-proof.js", import.meta.url);
+const bundle = new URL("../../internal/inspect/explorer/assets/assay-proof.js", import.meta.url);
 const { network, proofs } = JSON.parse(readFileSync(new URL("../../vectors/weights.json", import.meta.url), "utf8"));
 /** They have different heads, so that no signature is remembered. */
 const inputs = JSON.stringify([network, proofs[0].message, proofs.find(({ name }) => name === "the only row").message]);

@@ -8,7 +8,7 @@ import (
 	"os/exec"
 	"syscall"
 
-	"kestrelgrid.example/assay/internal/record/period"
+	"kestrelgrid.example/assay/internal/inspect/period"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/record/explain"
+	"kestrelgrid.example/assay/internal/inspect/explain"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

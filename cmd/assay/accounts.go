@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/inspect/results"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/record/audit"
+	"kestrelgrid.example/assay/internal/inspect/audit"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"kestrelgrid.example/assay/internal/record/auditor"
+	"kestrelgrid.example/assay/internal/inspect/auditor"
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
 

@@ -17,7 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
@@ -347,11 +347,11 @@ func TestALostEpochBlocksNoPlainDebit(t *testing.T) {
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "marked", "--earnings", "host-0", "5")
 	o := c.AsOperator()
 	o.Cautious, o.Client = true, c.Client.Share(client.Options{Patience: time.Second})
-	_, err := o.Transfer(t.Context(), "plain", []weights.Amount{{Name: "host-0", Amount: 5}}, operator.Debit)
+	_, err := o.Transfer(t.Context(), "plain", []csvfile.Amount{{Name: "host-0", Amount: 5}}, operator.Debit)
 	if err != nil {
 		t.Errorf("a debit that undoes no credit gives: %v", err)
 	}
-	_, err = o.Transfer(t.Context(), "undo", []weights.Amount{{Name: "host-1", Amount: 5}}, operator.Debit)
+	_, err = o.Transfer(t.Context(), "undo", []csvfile.Amount{{Name: "host-1", Amount: 5}}, operator.Debit)
 	if !errors.Is(err, operator.ErrNeedsForce) {
 		t.Errorf("a debit that may undo a credit of the lost epoch gives: %v", err)
 	}

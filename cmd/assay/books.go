@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/record/period"
-	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/inspect/period"
+	"kestrelgrid.example/assay/internal/inspect/results"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/inspect/results"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/internal/inspect/period"
+	"kestrelgrid.example/assay/internal/inspect/results"
 	"kestrelgrid.example/assay/internal/operator/backup"
-	"kestrelgrid.example/assay/internal/record/period"
-	"kestrelgrid.example/assay/internal/record/results"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 )
 
 func init() { root.AddCommand(committeeCommand()) }
@@ -33,8 +33,8 @@ than the table, so its committees differ from these.`,
 	path := cmd.Flags().String("weights", "", "CSV `file` with the header name,weight")
 	seedHex := cmd.Flags().String("seed", "", "the seed, in `hex`, of any length")
 	participant := cmd.Flags().String("participant", "", "the `name` of the row whose committee to draw")
-	totals := weights.Totals{}
-	totalFlag(cmd, totals, weights.TotalFlag, "weights")
+	totals := csvfile.Totals{}
+	totalFlag(cmd, totals, csvfile.TotalFlag, "weights")
 	asJSON := jsonFlag(cmd)
 	for _, name := range []string{"weights", "seed", "participant"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
@@ -48,7 +48,7 @@ than the table, so its committees differ from these.`,
 		if err != nil {
 			return err
 		}
-		claim, found := table.Find([]byte(weights.Name(*participant)))
+		claim, found := table.Find([]byte(csvfile.Name(*participant)))
 		if !found {
 			return fmt.Errorf("--participant %q is not a name in %s", *participant, *path)
 		}
@@ -65,8 +65,8 @@ than the table, so its committees differ from these.`,
 	return cmd
 }
 
-func tableByName(path string, totals weights.Totals) (*committee.Table, error) {
-	hosts, err := weights.ReadFile(path, totals)
+func tableByName(path string, totals csvfile.Totals) (*committee.Table, error) {
+	hosts, err := csvfile.ReadFile(path, totals)
 	if err != nil {
 		return nil, err
 	}

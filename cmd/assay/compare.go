@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 )
 
 const (
@@ -38,10 +38,10 @@ and shares are of all the hosts that have one. Among classes, a score counts by 
 or unlisted (it is not in the file). Shares and their change are percentages.`,
 		Args: cobra.ExactArgs(1),
 	}
-	network, format, totals := networkFlag(cmd), listFlags(cmd), weights.Totals{}
-	totalFlag(cmd, totals, weights.TotalFlag, "weights")
+	network, format, totals := networkFlag(cmd), listFlags(cmd), csvfile.Totals{}
+	totalFlag(cmd, totals, csvfile.TotalFlag, "weights")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		rows, ignored, err := weights.ReadMarketFile(args[0], false, totals)
+		rows, ignored, err := csvfile.ReadMarketFile(args[0], false, totals)
 		if err != nil {
 			return err
 		}

@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/inspect/explorer"
 	"kestrelgrid.example/assay/internal/lab/testnet/report"
 	"kestrelgrid.example/assay/internal/lab/testnet/run"
 	"kestrelgrid.example/assay/internal/lab/testnet/scenario"
 	"kestrelgrid.example/assay/internal/lab/testnet/stage"
-	"kestrelgrid.example/assay/internal/record/explorer"
 	"kestrelgrid.example/assay/scenarios"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/operator/signing"
-	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -169,7 +169,7 @@ func (n *networkFile) sendDraft(cmd *cobra.Command, args []string, debitKeepers 
 		rows, count := operator.Outcome(order, answer)
 		return reportShort(cmd, order.GetId(), rows, count, "")
 	}
-	if weights.HasLaterPart(order) {
+	if csvfile.HasLaterPart(order) {
 		return exitError{exitBadAnswer, errors.New("these rows are carried out, but their file has more: repeat the command that drafted them")}
 	}
 	_, err = fmt.Fprint(cmd.OutOrStdout(), words, "It is carried out.\n")

@@ -12,7 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
@@ -61,7 +61,7 @@ func listPayable(cmd *cobra.Command, list func(ctx context.Context, c *client.Cl
 		if *file == "" {
 			return printAmounts(cmd.OutOrStdout(), rows)
 		}
-		if err := disk.WriteNew(*file, weights.FormatAmounts(rows)); err != nil {
+		if err := disk.WriteNew(*file, csvfile.FormatAmounts(rows)); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. Accounts in it: %d.\n", *file, len(rows))
@@ -93,7 +93,7 @@ func describeWithheld(p operator.Payable) string {
 	return text.String()
 }
 
-func printAmounts(w io.Writer, rows []weights.Amount) error {
+func printAmounts(w io.Writer, rows []csvfile.Amount) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	header := "KEY\tAMOUNT\tNAME"
 	if len(rows) > 0 && rows[0].Address != "" {
@@ -107,7 +107,7 @@ func printAmounts(w io.Writer, rows []weights.Amount) error {
 	return table.Flush()
 }
 
-func printAmountsJSON(cmd *cobra.Command, rows []weights.Amount) error {
+func printAmountsJSON(cmd *cobra.Command, rows []csvfile.Amount) error {
 	objects := make([]map[string]any, len(rows))
 	for i, row := range rows {
 		objects[i] = map[string]any{"key": fmt.Sprintf("%x", row.Key), "name": row.Name, "amount": row.Amount}

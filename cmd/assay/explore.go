@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/record/explorer"
+	"kestrelgrid.example/assay/internal/inspect/explorer"
 )
 
 func init() { root.AddCommand(exploreCommand()) }

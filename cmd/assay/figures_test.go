@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/inspect/results"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )

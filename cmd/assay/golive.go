@@ -7,13 +7,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 )
 
 type goLiveFlags struct {
 	*operating
 	hosts                 string
-	totals                weights.Totals
+	totals                csvfile.Totals
 	dryRun, force, cancel bool
 }
 
@@ -34,14 +34,14 @@ The same rows again change nothing, so repeat the command whenever you are unsur
 rows are refused. Until the settlement, --cancel drops what is loaded.`,
 		Args: cobra.NoArgs,
 	}
-	f := goLiveFlags{operating: operatorFlags(cmd), totals: weights.Totals{}}
+	f := goLiveFlags{operating: operatorFlags(cmd), totals: csvfile.Totals{}}
 	flags := cmd.Flags()
 	flags.StringVar(&f.hosts, "hosts", "", "the old system's last weights and balances, as a CSV `file`")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "say what would happen, and order nothing")
 	flags.BoolVar(&f.force, "force", false, "go live though no host has joined, over a tenth of the work lacks funds, or the reward looks like a typo")
 	flags.BoolVar(&f.cancel, "cancel", false, "drop the rows that are loaded, and stay in shadow")
-	totalFlag(cmd, f.totals, weights.TotalFlag, "weights")
-	totalFlag(cmd, f.totals, weights.BalanceFlag, "balances")
+	totalFlag(cmd, f.totals, csvfile.TotalFlag, "weights")
+	totalFlag(cmd, f.totals, csvfile.BalanceFlag, "balances")
 	cmd.MarkFlagsOneRequired("hosts", "cancel")
 	cmd.MarkFlagsMutuallyExclusive("hosts", "cancel")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "cancel")
@@ -58,7 +58,7 @@ func (f *goLiveFlags) run(cmd *cobra.Command, o operator.Operator, _ []string) e
 		fmt.Fprintln(out, "No rows are loaded now, and the network stays in shadow.")
 		return nil
 	}
-	rows, ignored, err := weights.ReadMarketFile(f.hosts, true, f.totals)
+	rows, ignored, err := csvfile.ReadMarketFile(f.hosts, true, f.totals)
 	if err != nil {
 		return err
 	}

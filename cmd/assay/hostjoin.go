@@ -11,7 +11,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -134,7 +134,7 @@ func (j *joining) enrol(cmd *cobra.Command, m *machine) error {
 	if err := cmp.Or(unread, malformed); err != nil {
 		return fmt.Errorf("--token: %w", err)
 	}
-	if err := token.Enrol(cmd.Context(), m.client, m.signer, weights.Name(j.name)); err != nil {
+	if err := token.Enrol(cmd.Context(), m.client, m.signer, csvfile.Name(j.name)); err != nil {
 		return safeToRepeat(err)
 	}
 	_, err := fmt.Fprintf(cmd.OutOrStdout(), "Host %x is a machine of owner %x. Start `assay host`.\n", m.signer.Public(), token.Owner)

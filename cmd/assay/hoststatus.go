@@ -12,7 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/host"
-	"kestrelgrid.example/assay/internal/record/explain"
+	"kestrelgrid.example/assay/internal/inspect/explain"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"

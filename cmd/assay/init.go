@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/internal/inspect/explain"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/operator/enrol"
-	"kestrelgrid.example/assay/internal/operator/weights"
-	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -30,7 +30,7 @@ type initFlags struct {
 	relays              []string
 	sites               []string
 	params              *paramChanges
-	totals              weights.Totals
+	totals              csvfile.Totals
 }
 
 func init() { root.AddCommand(initCommand()) }
@@ -85,15 +85,15 @@ the copy reaches. That is refused if it lacks a debit in --receipts or an order 
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
 	flags.StringSliceVar(&f.sites, "sites", nil, "the `names` of the keepers' sites, one for each in their order, and then one for each --relay")
 	flags.BoolVar(&f.force, "force", false, "found a network in which a claim can cost more than it earns")
-	f.totals = weights.Totals{}
-	totalFlag(cmd, f.totals, weights.TotalFlag, "weights")
-	totalFlag(cmd, f.totals, weights.BalanceFlag, "balances")
-	cmd.MarkFlagsMutuallyExclusive("from-backup", weights.TotalFlag)
-	cmd.MarkFlagsMutuallyExclusive("from-backup", weights.BalanceFlag)
+	f.totals = csvfile.Totals{}
+	totalFlag(cmd, f.totals, csvfile.TotalFlag, "weights")
+	totalFlag(cmd, f.totals, csvfile.BalanceFlag, "balances")
+	cmd.MarkFlagsMutuallyExclusive("from-backup", csvfile.TotalFlag)
+	cmd.MarkFlagsMutuallyExclusive("from-backup", csvfile.BalanceFlag)
 	f.params = paramFlags(cmd, protocol.DefaultParams())
 	cmd.MarkFlagsMutuallyExclusive("hosts", "from-backup")
 	cmd.MarkFlagsMutuallyExclusive("shadow", "from-backup")
-	cmd.MarkFlagsMutuallyExclusive("shadow", weights.BalanceFlag)
+	cmd.MarkFlagsMutuallyExclusive("shadow", csvfile.BalanceFlag)
 	return cmd
 }
 
@@ -192,14 +192,14 @@ func (f *initFlags) startFromHosts(cmd *cobra.Command, params *pb.Params) (*oper
 	case f.hosts == "":
 		return operator.FromTable(nil, params)
 	case f.shadow:
-		rows, ignored, err := weights.ReadMarketFile(f.hosts, false, f.totals)
+		rows, ignored, err := csvfile.ReadMarketFile(f.hosts, false, f.totals)
 		if err != nil {
 			return nil, err
 		}
 		printIgnored(cmd, f.hosts, ignored)
 		return operator.InShadow(rows, params), nil
 	}
-	rows, ignored, err := weights.ReadHostsFile(f.hosts, f.totals)
+	rows, ignored, err := csvfile.ReadHostsFile(f.hosts, f.totals)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/inspect/results"
 )
 
 // listFormat is the value of a command's --json and --csv flags.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
-	"kestrelgrid.example/assay/internal/record/explain"
-	"kestrelgrid.example/assay/internal/record/period"
+	"kestrelgrid.example/assay/internal/inspect/explain"
+	"kestrelgrid.example/assay/internal/inspect/period"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -94,7 +94,7 @@ func lossRowsFor(accounts []*pb.Account) func(explain.IncidentLoss) lossRow {
 	return func(l explain.IncidentLoss) lossRow {
 		a := byKey[string(l.Key)]
 		row := lossRow{
-			Key: hex.EncodeToString(l.Key), Name: a.GetName(), Amount: l.Total(), OnlyEarnings: weights.EarningsMark,
+			Key: hex.EncodeToString(l.Key), Name: a.GetName(), Amount: l.Total(), OnlyEarnings: csvfile.EarningsMark,
 			Unclaimed: l.Unclaimed, Unchecked: l.Unchecked, LowScore: l.LowScore, Votes: l.Votes, Weight: l.Weight, LaterWeight: l.LaterWeight,
 		}
 		if owner := a.GetOwner(); len(owner) > 0 {

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/inspect/explain"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
-	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -99,7 +99,7 @@ func TestAFileOfLossesPaysOwnersAndKeepsNamesAsText(t *testing.T) {
 	cmd := lossesCommand()
 	cmd.SetOut(&file)
 	noError(t, listing[explain.IncidentLoss, lossRow]{flatten: lossRowsFor(accounts)}.printAll(cmd, listFormat{new(false), new(true)}, losses))
-	rows, _, err := weights.ReadAmounts(strings.NewReader(file.String()), false, nil)
+	rows, _, err := csvfile.ReadAmounts(strings.NewReader(file.String()), false, nil)
 	noError(t, err)
 	if !strings.Contains(file.String(), hex.EncodeToString(payee)+",'=owner,7,yes,'-rig,") || len(rows) != 2 || !rows[0].Earnings || rows[1].Amount != 7 {
 		t.Errorf("the file\n%sreads as %+v", &file, rows)

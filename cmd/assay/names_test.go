@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -279,7 +279,7 @@ func TestOldNamesThatAreNotTidyMeanTheirAccounts(t *testing.T) {
 		expectOn(t, c, creditCommand(), 0, "1 credited", "--id", key+"c", "--csv", fileHolding(t, "key,name,amount\n"+key+","+name+",100\n"))
 		expectOn(t, c, statementCommand(), 0, "+100", name)
 
-		tidy := weights.Name(strings.TrimSpace(name))
+		tidy := csvfile.Name(strings.TrimSpace(name))
 		openAccount(t, c, tidy, tidy, "5")
 		if _, err := tryOn(c, creditCommand(), "--id", key+"d", "--csv", byName); pb.ReasonOf(err) != pb.Reason_REASON_MALFORMED {
 			t.Errorf("the row of %+q gives %v once %+q has an account", name, err, tidy)

@@ -14,7 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/testmode"
@@ -58,8 +58,8 @@ func TestCreditsAndDebitsAreWholeAndSafeToRepeat(t *testing.T) {
 }
 
 // manyRows returns one more row than fits an order, each of which credits a host with 1.
-func manyRows(key []byte) []weights.Amount {
-	return slices.Repeat([]weights.Amount{{Key: key, Amount: 1}}, protocol.MaxTransfers+1)
+func manyRows(key []byte) []csvfile.Amount {
+	return slices.Repeat([]csvfile.Amount{{Key: key, Amount: 1}}, protocol.MaxTransfers+1)
 }
 
 func TestAnyLegalIDCarriesOutEveryRowOnce(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/inspect/results"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 

@@ -13,8 +13,8 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/operator/signing"
-	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -204,7 +204,7 @@ func TestADebitTakesNothingIfKeepersFailWhileItIsSigned(t *testing.T) {
 		c.Leader()
 		return nil
 	}
-	if _, err := o.Transfer(t.Context(), "a", []weights.Amount{{Name: "host-0", Amount: 5}}, operator.Debit); !client.Retryable(err) {
+	if _, err := o.Transfer(t.Context(), "a", []csvfile.Amount{{Name: "host-0", Amount: 5}}, operator.Debit); !client.Retryable(err) {
 		t.Errorf("the debit gives %v", err)
 	}
 	expectBalance(t, c, "host-0", before)
@@ -241,7 +241,7 @@ func TestAnOrderThatIsSentTwiceInOneRunIsNotCalledAnEarlierOne(t *testing.T) {
 		return err
 	}
 	for run, want := range []string{"1 credited now, 0 already before. A retry", "0 credited now, 1 already before."} {
-		count, err := o.Transfer(t.Context(), "credit", []weights.Amount{{Name: "host-0", Amount: 5}}, operator.Credit)
+		count, err := o.Transfer(t.Context(), "credit", []csvfile.Amount{{Name: "host-0", Amount: 5}}, operator.Credit)
 		if said := describeCount(count, "credit"); err != nil || !strings.HasPrefix(said, want) {
 			t.Errorf("run %d says %q (%v)", run, said, err)
 		}

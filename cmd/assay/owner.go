@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/setup/config"
 	"kestrelgrid.example/assay/internal/setup/keys"
@@ -61,7 +61,7 @@ as the market's operator returns it from "assay approve".`,
 		if err := cmp.Or(badConsent, badAmount); err != nil {
 			return nil, err
 		}
-		return d.Adopt(ctx, consent, weights.Name(*name), allowance)
+		return d.Adopt(ctx, consent, csvfile.Name(*name), allowance)
 	})
 	create := &cobra.Command{Use: "init", Short: "Make the owner's key, unless it exists, and print the public half", Args: cobra.NoArgs, RunE: f.init}
 	create.Flags().StringVar(&f.applyAs, "name", "", "print an application for an account under this name, in place of the key")
@@ -235,7 +235,7 @@ func sendOwnerOrder(cmd *cobra.Command, c *client.Client, order *pb.OwnerOrder) 
 }
 
 func parseAllowance(text string) (uint64, error) {
-	row, err := weights.ParseAmount("allowance", "", text)
+	row, err := csvfile.ParseAmount("allowance", "", text)
 	return row.Amount, err
 }
 

@@ -12,7 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -129,7 +129,7 @@ func TestAnAdoptionWithinAPayoutLosesNoEarningsAndPaysNoneTwice(t *testing.T) {
 		expectOn(t, c, earningsCommand(), 0, "Wrote", "--out", file)
 		between()
 		expectOn(t, c, debitCommand(), 0, "", "--id", name, "--csv", file, "--receipt", file+".paid")
-		rows, _ := weights.ParseReceipt([]byte(textOf(t, file+".paid")))
+		rows, _ := csvfile.ParseReceipt([]byte(textOf(t, file+".paid")))
 		for _, row := range rows {
 			if bytes.Equal(row.Key, host.Public()) || bytes.Equal(row.Key, acme.Public()) {
 				paid += int64(row.Amount)

@@ -17,7 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -117,10 +117,10 @@ func ownerApplyCommand(f *ownerFlags) *cobra.Command {
 "fund" and "replace", and an empty cell changes nothing. All of it happens, or none.
 It costs the fee of one claim for each 128 rows.`,
 	}
-	totals := weights.Totals{}
-	totalFlag(cmd, totals, weights.TotalFlag, "allowances")
+	totals := csvfile.Totals{}
+	totalFlag(cmd, totals, csvfile.TotalFlag, "allowances")
 	return f.giveOrder(cmd, func(ctx context.Context, d owner.Drafter, args []string) (*pb.OwnerOrder, error) {
-		rows, ignored, err := weights.ReadFleetFile(args[0], totals)
+		rows, ignored, err := csvfile.ReadFleetFile(args[0], totals)
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +129,7 @@ It costs the fee of one claim for each 128 rows.`,
 	})
 }
 
-func applyChanges(ctx context.Context, d owner.Drafter, path string, rows []weights.FleetRow) (*pb.OwnerOrder, error) {
+func applyChanges(ctx context.Context, d owner.Drafter, path string, rows []csvfile.FleetRow) (*pb.OwnerOrder, error) {
 	changes := make([]owner.Change, len(rows))
 	for i, row := range rows {
 		changes[i] = owner.Change{Machine: row.Machine, Allowance: row.Allowance}

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/inspect/explorer"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/owner"
-	"kestrelgrid.example/assay/internal/record/explorer"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -38,7 +38,7 @@ as it lists no address that has been replaced. One that the key cannot read is l
 		if err != nil {
 			return err
 		}
-		addresses, text := operator.ReadAddresses(ring, listed.GetAccounts()), []byte("key,"+weights.AddressColumn+",address\n")
+		addresses, text := operator.ReadAddresses(ring, listed.GetAccounts()), []byte("key,"+csvfile.AddressColumn+",address\n")
 		for _, a := range listed.GetAccounts() {
 			if tag := a.GetPayee().GetAddress(); tag != "" {
 				text = fmt.Appendf(text, "%x,%s,%s\n", a.GetKey(), tag, addresses[string(a.GetKey())])

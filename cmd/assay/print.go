@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 )
 
 // jsonFlag gives a reading command its --json flag.
@@ -39,7 +39,7 @@ func messageJSON(message proto.Message) (json.RawMessage, error) {
 }
 
 // printIgnored says on standard error what a CSV file holds that was not read.
-func printIgnored(cmd *cobra.Command, path string, ignored weights.Ignored) {
+func printIgnored(cmd *cobra.Command, path string, ignored csvfile.Ignored) {
 	if ignored.Lines > 0 {
 		cmd.PrintErrf("%s: ignored all above the header, which is line %d\n", path, ignored.Lines+1)
 	}

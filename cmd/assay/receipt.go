@@ -11,7 +11,7 @@ import (
 	"syscall"
 
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -29,7 +29,7 @@ If there is neither, repeat the lost credits under their IDs, and credit the los
 If the funds are only locked again, lend the gap by a credit, and take that back with debit --deposit once they are free`
 
 // transfer holds an order to its receipt, if that exists.
-func transfer(ctx context.Context, o operator.Operator, id string, rows []weights.Amount, direction operator.Direction, receipt string) (operator.Transferred, error) {
+func transfer(ctx context.Context, o operator.Operator, id string, rows []csvfile.Amount, direction operator.Direction, receipt string) (operator.Transferred, error) {
 	text, err := os.ReadFile(receipt)
 	if receipt == "" || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return o.Transfer(ctx, id, rows, direction)
@@ -38,7 +38,7 @@ func transfer(ctx context.Context, o operator.Operator, id string, rows []weight
 		return operator.Transferred{}, err
 	}
 	otherReceipt := fmt.Errorf("the order is not given, as %s exists and %w: give a new file for --receipt", receipt, operator.ErrOtherReceipt)
-	paid, isReceipt := weights.ParseReceipt(text)
+	paid, isReceipt := csvfile.ParseReceipt(text)
 	if !isReceipt {
 		return operator.Transferred{}, otherReceipt
 	}

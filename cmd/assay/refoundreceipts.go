@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/operator/payout"
-	"kestrelgrid.example/assay/internal/operator/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -73,7 +73,7 @@ func readReceipts(path string) (receipts []operator.Receipt, _ error) {
 		if err := errors.Join(err, unread); err != nil {
 			return err
 		}
-		rows, isReceipt := weights.ParseReceipt(text)
+		rows, isReceipt := csvfile.ParseReceipt(text)
 		if !isReceipt {
 			return fmt.Errorf("%s has an ID beside it, but is no receipt", file)
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/record/period"
+	"kestrelgrid.example/assay/internal/inspect/period"
 )
 
 // epochSpan is the value of a command's --from, --to, --month and --zone flags.

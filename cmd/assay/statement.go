@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/inspect/explain"
+	"kestrelgrid.example/assay/internal/inspect/results"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/record/explain"
-	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/inspect/explain"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/record/explain"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -38,8 +38,8 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	name := cmd.Flags().String("name", "", "give this name to a key that has none")
 	earnings := cmd.Flags().Bool("earnings", false, "count the amounts as earnings, which payouts pay")
 	force := cmd.Flags().Bool("force", false, "carry out an order that may take or make earnings by mistake, meets an open withdrawal, or has the ID of another role's")
-	totals := weights.Totals{}
-	totalFlag(cmd, totals, weights.TotalFlag, "amounts")
+	totals := csvfile.Totals{}
+	totalFlag(cmd, totals, csvfile.TotalFlag, "amounts")
 	asJSON := jsonFlag(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("id"))
 	cmd.MarkFlagsMutuallyExclusive("csv", "name")
@@ -106,7 +106,7 @@ func describeCount(count operator.Transferred, verb string) string {
 	return text
 }
 
-func directionOf(debit bool, file, receipt string, row weights.Amount) operator.Direction {
+func directionOf(debit bool, file, receipt string, row csvfile.Amount) operator.Direction {
 	switch {
 	case !debit:
 		return operator.Credit
@@ -119,12 +119,12 @@ func directionOf(debit bool, file, receipt string, row weights.Amount) operator.
 }
 
 // isPayoutFile reports whether a row is paid by a receipt, and comes in the next payout's file if it is left out.
-func isPayoutFile(receipt string, row weights.Amount) bool {
+func isPayoutFile(receipt string, row csvfile.Amount) bool {
 	return receipt != "" && (row.Earnings || row.Address != "")
 }
 
 // reportShort names the rows that were left out. Without a receipt they are an error, so that no script pays them.
-func reportShort(cmd *cobra.Command, id string, rows []weights.Amount, count operator.Transferred, receipt string) error {
+func reportShort(cmd *cobra.Command, id string, rows []csvfile.Amount, count operator.Transferred, receipt string) error {
 	for _, number := range count.Short {
 		row := rows[number-1]
 		lacked := fmt.Sprint(row.Amount, " free")
@@ -140,7 +140,7 @@ func reportShort(cmd *cobra.Command, id string, rows []weights.Amount, count ope
 		cmd.PrintErrf("row %d is left out: %s did not have %s\n", number, accountLabel(&pb.Account{Name: row.Name, Key: row.Key}), lacked)
 	}
 	if receipt != "" {
-		return carriedOutBut("has no receipt yet", writeReceipt(receipt, id, weights.FormatAmounts(count.Carried)))
+		return carriedOutBut("has no receipt yet", writeReceipt(receipt, id, csvfile.FormatAmounts(count.Carried)))
 	}
 	if len(count.Short) > 0 {
 		return exitError{exitBadAnswer, fmt.Errorf("%d of %d rows are left out, and stay so under this ID; all others are debited", len(count.Short), len(rows))}
@@ -148,9 +148,9 @@ func reportShort(cmd *cobra.Command, id string, rows []weights.Amount, count ope
 	return nil
 }
 
-func readAmounts(cmd *cobra.Command, file, name string, args []string, debit bool, totals weights.Totals) ([]weights.Amount, error) {
+func readAmounts(cmd *cobra.Command, file, name string, args []string, debit bool, totals csvfile.Totals) ([]csvfile.Amount, error) {
 	if file != "" && len(args) == 0 {
-		rows, ignored, err := weights.ReadAmountsFile(file, debit, totals)
+		rows, ignored, err := csvfile.ReadAmountsFile(file, debit, totals)
 		printIgnored(cmd, file, ignored)
 		return rows, err
 	}
@@ -165,6 +165,6 @@ func readAmounts(cmd *cobra.Command, file, name string, args []string, debit boo
 	if _, isHex := protocol.ParseKey(key); !isHex && name == "" {
 		name, key = key, ""
 	}
-	row, err := weights.ParseAmount(name, key, args[1])
-	return []weights.Amount{row}, err
+	row, err := csvfile.ParseAmount(name, key, args[1])
+	return []csvfile.Amount{row}, err
 }

@@ -16,7 +16,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -245,7 +245,7 @@ func TestARepeatSucceedsThoughTheAccountClosesWhileItRuns(t *testing.T) {
 					openAccount(t, c, "next holder", "leaver", "500")
 				}
 			})
-			count, err := o.Transfer(t.Context(), "refund", []weights.Amount{{Name: "leaver", Amount: 500}}, operator.Debit)
+			count, err := o.Transfer(t.Context(), "refund", []csvfile.Amount{{Name: "leaver", Amount: 500}}, operator.Debit)
 			if err != nil || count.Repeated != 1 || hex.EncodeToString(count.Carried[0].Key) != key {
 				t.Errorf("if the first try lands late (%v) and the name passes on (%v), the repeat gives %+v (%v)", landsLate, passesOn, count, err)
 			}

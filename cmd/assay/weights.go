@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/inspect/results"
 	"kestrelgrid.example/assay/proof"
 	"kestrelgrid.example/assay/proof/weights"
 	pb "kestrelgrid.example/assay/proto/assay/v1"

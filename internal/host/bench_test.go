@@ -35,7 +35,7 @@ func BenchmarkValidator(b *testing.B) {
 			api := instant{votes: make(chan int)}
 			h := New(Config{Key: ledgertest.Key("validator"), API: api, Seals: &Seals{verified: sealed.GetSeal().GetId()}, Pool: NewPool(c.cores)})
 			h.view.Store(&view{epoch: sealed, clock: clock{readAt: time.Now()}})
-			t := &term{host: h, log: h.log, epoch: sealed, counters: &h.counters, ctx: b.Context()}
+			t := &epochRun{host: h, log: h.log, epoch: sealed, counters: &h.counters, ctx: b.Context()}
 			b.ReportAllocs()
 			for b.Loop() {
 				v := newValidator(t, &view{epoch: sealed, standing: &pb.Standing{Seat: &pb.Seat{Weight: 1}}}, nil)
@@ -83,7 +83,7 @@ func BenchmarkSelfCheck(b *testing.B) {
 	for _, cores := range []int{1, 2, 8} {
 		b.Run(fmt.Sprint("cores=", cores), func(b *testing.B) {
 			h := New(Config{Network: own.Network, Key: own.Key, Pool: NewPool(cores), API: new(client.Client)})
-			c := &claimant{term: &term{host: h, epoch: sealed}}
+			c := &claimant{epochRun: &epochRun{host: h, epoch: sealed}}
 			for b.Loop() {
 				if err := c.checkOwn(b.Context(), sealed, &picks, opening.GetOutputs()); err != nil {
 					b.Fatal(err)

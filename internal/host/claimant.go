@@ -17,9 +17,9 @@ const (
 	savesPerPhase = 4
 )
 
-// claimant makes, raises and opens the host's claim of one term.
+// claimant makes, raises and opens the host's claim of one run.
 type claimant struct {
-	*term
+	*epochRun
 	work    work
 	outputs *outputs
 
@@ -47,8 +47,8 @@ type claimant struct {
 	posts
 }
 
-// claim does the term's work once the puzzle is loaded, unless the term ends first.
-func (t *term) claim(working context.Context) {
+// claim does the run's work once the puzzle is loaded, unless the run ends first.
+func (t *epochRun) claim(working context.Context) {
 	config, params := t.host.config, t.params()
 	p, job, err := t.puzzleOf(t.ctx, t.epoch)
 	if err != nil {
@@ -56,8 +56,8 @@ func (t *term) claim(working context.Context) {
 	}
 	t.host.keepModule(t.ctx, params.GetPuzzle())
 	c := &claimant{
-		term: t,
-		work: work{pool: config.Pool, puzzle: p, job: job, phase: millis(params.GetWorkMs())}, outputs: t.newOutputs(),
+		epochRun: t,
+		work:     work{pool: config.Pool, puzzle: p, job: job, phase: millis(params.GetWorkMs())}, outputs: t.newOutputs(),
 		least: t.prices().leastClaim(*config.MaxLoss), savedAt: time.Now(), allowed: allowance{until: time.Now()},
 	}
 	if t.plan.HeardAt != nil {
@@ -74,7 +74,7 @@ func (t *term) claim(working context.Context) {
 }
 
 // puzzleOf returns the puzzle and the job of the host's own claim in an epoch. It fails only if ctx ends.
-func (t *term) puzzleOf(ctx context.Context, e *pb.Epoch) (puzzle.Puzzle, puzzle.Job, error) {
+func (t *epochRun) puzzleOf(ctx context.Context, e *pb.Epoch) (puzzle.Puzzle, puzzle.Job, error) {
 	p, err := t.host.loadPuzzle(ctx, e.GetParams())
 	if err != nil {
 		return nil, puzzle.Job{}, err

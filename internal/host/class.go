@@ -49,7 +49,7 @@ func matchClass(e *pb.Epoch, standing *pb.Standing) error {
 }
 
 // explainClass says once an epoch why the host does not work in the class that it was told to.
-func (t *term) explainClass(v *view) {
+func (t *epochRun) explainClass(v *view) {
 	wanted := t.host.config.Class
 	switch {
 	case wanted == nil || *wanted == v.class && !v.lacksClass:

@@ -24,12 +24,12 @@ type Job interface {
 }
 
 // rests reports whether the host leaves an epoch to the customer who has leased it.
-func (t *term) rests(v *view) bool {
+func (t *epochRun) rests(v *view) bool {
 	return t.host.config.RestWhenLeased && protocol.Leased(v.standing.GetAccount().GetAbsence(), v.epoch.GetNumber())
 }
 
 // longestPause is how long after its start a claimant must leave the machine to the job again.
-func (t *term) longestPause() time.Duration {
+func (t *epochRun) longestPause() time.Duration {
 	return longestPauseInPhases * millis(t.params().GetWorkMs())
 }
 

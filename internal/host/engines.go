@@ -25,7 +25,7 @@ func (h *Host) AwaitPrepared(ctx context.Context) {
 		}
 	}
 	h.mu.Lock()
-	t, l := h.term.Load(), h.launch
+	t, l := h.epochRun.Load(), h.launch
 	h.mu.Unlock()
 	if t.engineTried != nil {
 		awaitEvent(ctx, t.engineTried)
@@ -35,8 +35,8 @@ func (h *Host) AwaitPrepared(ctx context.Context) {
 	}
 }
 
-// tryEngine runs the trial of the module's fastest engine, in the term's spare time. The next term goes on with it.
-func (t *term) tryEngine() {
+// tryEngine runs the trial of the module's fastest engine, in the run's spare time. The next run goes on with it.
+func (t *epochRun) tryEngine() {
 	defer close(t.engineTried)
 	p, err := t.host.loadPuzzle(t.ctx, t.params())
 	if err == nil {
@@ -83,7 +83,7 @@ func (r *round) awaitTrial(duties []duty) {
 }
 
 // rememberMisses keeps what the host learns of its engines over a restart. It may hang with the disk.
-func (t *term) rememberMisses(m trust.Module) {
+func (t *epochRun) rememberMisses(m trust.Module) {
 	if t.host.misses.Dir == nil {
 		return
 	}

@@ -41,8 +41,8 @@ type Host struct {
 	receipts  receipts
 	started   time.Time
 
-	view atomic.Pointer[view]
-	term atomic.Pointer[term]
+	view     atomic.Pointer[view]
+	epochRun atomic.Pointer[epochRun]
 	// twinEpoch is the last epoch in which another process used the key.
 	twinEpoch atomic.Uint64
 	// lastScore is that of the last claim that was sealed. An earlier process's is known only if it was limited.
@@ -58,7 +58,7 @@ type Host struct {
 	// fetchingAhead is set while a module is fetched before any epoch needs it.
 	fetchingAhead atomic.Bool
 
-	// mu orders changes of view, term and launch.
+	// mu orders changes of view, run and launch.
 	mu      sync.Mutex
 	life    context.Context
 	running tasks
@@ -186,11 +186,11 @@ func (h *Host) update(change func(old *view) *view) {
 		return
 	}
 	h.warnOfUpgrade(old.epoch, v.epoch)
-	t := h.term.Load()
-	// If the phase goes back, the later one was false, and the term may have ended tasks that are still needed.
+	t := h.epochRun.Load()
+	// If the phase goes back, the later one was false, and the run may have ended tasks that are still needed.
 	if t == nil || !t.covers(v) || v.epoch.GetPhase() < old.epoch.GetPhase() {
-		t = newTerm(h, v, t)
-		h.term.Store(t)
+		t = newEpochRun(h, v, t)
+		h.epochRun.Store(t)
 	}
 	t.follow(v)
 }

@@ -21,8 +21,8 @@ type machineRunner struct {
 type purpose struct {
 	puzzle string
 	cost   uint32
-	// replacedIn is the term whose plan has replaced the puzzle, if any.
-	replacedIn *term
+	// replacedIn is the run whose plan has replaced the puzzle, if any.
+	replacedIn *epochRun
 }
 
 // launch is one start of a runner. It lasts until the program fails or no host holds it, which may be many epochs.

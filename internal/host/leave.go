@@ -86,24 +86,24 @@ func (h *Host) readLeaving() {
 }
 
 // hasClaim reports whether the key has a claim on the record or on its way.
-func (t *term) hasClaim(v *view) bool { return t.claiming.Load() || v.standing.GetScore() > 0 }
+func (t *epochRun) hasClaim(v *view) bool { return t.claiming.Load() || v.standing.GetScore() > 0 }
 
 // began reports whether the host has worked in the epoch, in whichever attempt or process.
-func (t *term) began() bool { return t.host.beganIn.Load() == t.epoch.GetNumber() }
+func (t *epochRun) began() bool { return t.host.beganIn.Load() == t.epoch.GetNumber() }
 
-// staysOut reports whether the term is to make no claim. A goodbye on the record may have come from elsewhere.
-func (t *term) staysOut(v *view) bool {
+// staysOut reports whether the run is to make no claim. A goodbye on the record may have come from elsewhere.
+func (t *epochRun) staysOut(v *view) bool {
 	leaves := v.leaving || v.standing.GetLeaving()
 	return (leaves && !t.began() || v.lacksClass || t.rests(v) || v.banned()) && !t.hasClaim(v)
 }
 
-// reserveClaim reports whether the term may post a claim. If so, a goodbye waits for the seal.
-func (t *term) reserveClaim() bool { return t.reserve(func() { t.claiming.Store(true) }) }
+// reserveClaim reports whether the run may post a claim. If so, a goodbye waits for the seal.
+func (t *epochRun) reserveClaim() bool { return t.reserve(func() { t.claiming.Store(true) }) }
 
-// reserveWork reports whether the term may work. If so, it finishes the epoch even if it is then told to leave.
-func (t *term) reserveWork() bool { return t.began() || t.reserve(t.noteBeginning) }
+// reserveWork reports whether the run may work. If so, it finishes the epoch even if it is then told to leave.
+func (t *epochRun) reserveWork() bool { return t.began() || t.reserve(t.noteBeginning) }
 
-func (t *term) noteBeginning() {
+func (t *epochRun) noteBeginning() {
 	h, epoch := t.host, t.epoch.GetNumber()
 	h.beganIn.Store(epoch)
 	if dir := h.config.Dir; dir != nil {
@@ -112,7 +112,7 @@ func (t *term) noteBeginning() {
 	}
 }
 
-func (t *term) reserve(note func()) bool {
+func (t *epochRun) reserve(note func()) bool {
 	t.host.mu.Lock()
 	defer t.host.mu.Unlock()
 	if t.staysOut(t.host.view.Load()) {
@@ -122,8 +122,8 @@ func (t *term) reserve(note func()) bool {
 	return true
 }
 
-// leaveIfDue says goodbye, once in a term, if the host is leaving and will raise its claim no more.
-func (t *term) leaveIfDue(v *view) {
+// leaveIfDue says goodbye, once in a run, if the host is leaving and will raise its claim no more.
+func (t *epochRun) leaveIfDue(v *view) {
 	scoreMayRise := (t.hasClaim(v) || t.began()) && v.epoch.GetSeal() == nil
 	onRecord := v.standing.GetScore() > 0 || !holdsNothing(v.standing.GetAccount())
 	// A key that moves works to the end in its old class.
@@ -135,7 +135,7 @@ func (t *term) leaveIfDue(v *view) {
 	t.host.running.Go(func() { t.sayGoodbye(moves) })
 }
 
-func (t *term) sayGoodbye(moves bool) {
+func (t *epochRun) sayGoodbye(moves bool) {
 	goodbye := &pb.Goodbye{Epoch: t.epoch.GetNumber(), Moves: moves}
 	if moves {
 		goodbye.To = *t.host.config.Class
@@ -145,7 +145,7 @@ func (t *term) sayGoodbye(moves bool) {
 		_, err := t.host.config.API.PostGoodbye(t.ctx, request)
 		return err
 	}
-	// It is too late if the epoch has just settled, and then the next term says it again.
+	// It is too late if the epoch has just settled, and then the next run says it again.
 	err := t.retryAndReport(t.ctx, "say goodbye", send, pb.Reason_REASON_TOO_LATE)
 	if err == nil {
 		t.host.log.Info("said goodbye: the bonds come free when this epoch settles", "epoch", t.epoch.GetNumber())

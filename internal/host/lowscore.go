@@ -74,7 +74,7 @@ func (h *Host) recallLimited() {
 }
 
 // shortOfFunds reports whether more funds would let the host claim more.
-func (t *term) shortOfFunds(v *view) bool {
+func (t *epochRun) shortOfFunds(v *view) bool {
 	p, config := t.params(), t.host.config
 	least := t.prices().leastClaim(*config.MaxLoss)
 	if v.leaving || t.target < least {

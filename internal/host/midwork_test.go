@@ -79,7 +79,7 @@ func beforeTheChallenge(a *pb.WatchResponse) {
 	a.Epoch.Revision, a.Epoch.Phase, a.Epoch.Challenge = a.Epoch.GetRevision()-1, pb.Phase_PHASE_CHALLENGE, nil
 }
 
-func TestAKeeperThatReturnsWithOldNewsAfterAnOutageEndsNoTerm(t *testing.T) {
+func TestAKeeperThatReturnsWithOldNewsAfterAnOutageEndsNoRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		answer := &pb.WatchResponse{Epoch: &pb.Epoch{Revision: 2, Phase: pb.Phase_PHASE_WORK}}
 		v := new(view).next(proto.CloneOf(answer), time.Now(), nil)

@@ -24,7 +24,7 @@ type prices struct {
 
 func pricesOf(p *pb.Params, peakPace uint64) prices { return prices{p, protocol.RateOf(p, peakPace)} }
 
-func (t *term) prices() prices { return pricesOf(t.params(), t.epoch.GetPeakPace()) }
+func (t *epochRun) prices() prices { return pricesOf(t.params(), t.epoch.GetPeakPace()) }
 
 // reward returns what a score is paid at a weight, with all duties done.
 func (p prices) reward(score, weight uint64) uint64 { return p.rate.Reward(score, weight, 0, 0) }

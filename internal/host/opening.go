@@ -87,7 +87,7 @@ func (c *claimant) openUnder(v *view) error {
 	return err
 }
 
-// awaitSeal returns the first view with a seal, or nil if the term ends first.
+// awaitSeal returns the first view with a seal, or nil if the run ends first.
 func (c *claimant) awaitSeal() *view {
 	for {
 		v := c.view()

@@ -22,7 +22,7 @@ type outputs struct {
 }
 
 // newOutputs returns empty outputs for the claim, in the wide layout if the epoch's claims began under older rules.
-func (t *term) newOutputs() *outputs {
+func (t *epochRun) newOutputs() *outputs {
 	config := &t.host.config
 	salt := puzzle.NewSalt(config.Network, t.epoch.GetNumber(), t.host.signer.Public())
 	return &outputs{canFail: puzzle.IsModule(t.params().GetPuzzle()), tree: protocol.Layout(t.epoch).NewBuilder(salt, config.treeWidth)}

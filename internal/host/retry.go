@@ -56,7 +56,7 @@ func (r *retrier) wait(ctx context.Context, log *slog.Logger, what string, err e
 }
 
 // retryAndReport is retry that also reports a final refusal, unless its reason is one of those expected.
-func (t *term) retryAndReport(ctx context.Context, what string, send func() error, expected ...pb.Reason) error {
+func (t *epochRun) retryAndReport(ctx context.Context, what string, send func() error, expected ...pb.Reason) error {
 	err := t.retry(ctx, what, send)
 	if reason := pb.ReasonOf(err); reason != pb.Reason_REASON_UNSPECIFIED && !slices.Contains(expected, reason) {
 		t.reportRefusal(what, err)
@@ -64,14 +64,14 @@ func (t *term) retryAndReport(ctx context.Context, what string, send func() erro
 	return err
 }
 
-func (t *term) reportRefusal(what string, err error) {
+func (t *epochRun) reportRefusal(what string, err error) {
 	t.counters.Refusals.Add(1)
 	t.log.Warn("cannot "+what, "reason", pb.ReasonOf(err), "why", err, "advice", advise(err))
 }
 
 // retry repeats a request until it succeeds, is refused for good, or ctx ends.
 // It sends nothing while the network follows other rules than the host.
-func (t *term) retry(ctx context.Context, what string, send func() error) error {
+func (t *epochRun) retry(ctx context.Context, what string, send func() error) error {
 	for pause := newRetrier(); t.awaitKnownRules(ctx); {
 		before := t.host.view.Load()
 		err := send()
@@ -102,7 +102,7 @@ func (t *term) retry(ctx context.Context, what string, send func() error) error 
 }
 
 // awaitKnownRules waits while the rules differ, and reports whether ctx is still live.
-func (t *term) awaitKnownRules(ctx context.Context) bool {
+func (t *epochRun) awaitKnownRules(ctx context.Context) bool {
 	for v := t.host.view.Load(); v.rulesDiffer && ctx.Err() == nil; v = t.host.view.Load() {
 		select {
 		case <-v.superseded:

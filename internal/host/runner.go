@@ -24,11 +24,11 @@ type supervisor struct {
 	started chan struct{}
 }
 
-func (t *term) hasRunner() bool {
+func (t *epochRun) hasRunner() bool {
 	return len(t.host.config.Runner.Command) > 0 && t.host.runnerWrongOn.Load() != t.params().GetPuzzle()
 }
 
-func (t *term) purpose() purpose {
+func (t *epochRun) purpose() purpose {
 	p := purpose{puzzle: t.params().GetPuzzle(), cost: t.params().GetCost()}
 	if t.plan.Work != nil {
 		p.replacedIn = t
@@ -36,9 +36,9 @@ func (t *term) purpose() purpose {
 	return p
 }
 
-// prepareRunner stops a runner that a new term has no use for or would wait long for, and starts one while the epoch waits, when time is not paid.
+// prepareRunner stops a runner that a new run has no use for or would wait long for, and starts one while the epoch waits, when time is not paid.
 // That is tried once, and pauses no customer's job. The caller holds the host's lock. See journal/early-runner.md.
-func (t *term) prepareRunner(v *view) {
+func (t *epochRun) prepareRunner(v *view) {
 	willWork := t.hasRunner() && t.target > 0 && !t.staysOut(v)
 	if !willWork || !t.host.launch.serves(t.purpose()) || len(t.epoch.GetChallenge()) > 0 && t.host.launch.restartsSooner() {
 		t.host.releaseRunner()
@@ -54,8 +54,8 @@ func (t *term) prepareRunner(v *view) {
 	})
 }
 
-// holdRunner returns a launch that serves the term, and starts one if the machine has none. The caller holds the host's lock.
-func (t *term) holdRunner() *launch {
+// holdRunner returns a launch that serves the run, and starts one if the machine has none. The caller holds the host's lock.
+func (t *epochRun) holdRunner() *launch {
 	h := t.host
 	if h.launch.serves(t.purpose()) {
 		return h.launch
@@ -84,7 +84,7 @@ func (h *Host) releaseRunner() {
 }
 
 // runLaunch starts a program once any earlier one has left its device, and offers it for votes until the launch ends.
-func (t *term) runLaunch(l, earlier *launch) {
+func (t *epochRun) runLaunch(l, earlier *launch) {
 	defer close(l.gone)
 	noteTried := sync.OnceFunc(func() { close(l.tried) })
 	defer noteTried()
@@ -115,7 +115,7 @@ func (t *term) runLaunch(l, earlier *launch) {
 	l.end(context.Cause(s.ctx))
 }
 
-// startRunner has the host's runner, if it has one, do the claim's work and a module's votes until the term ends.
+// startRunner has the host's runner, if it has one, do the claim's work and a module's votes until the run ends.
 // It waits for the runner only as long as a step of work would take.
 func (c *claimant) startRunner() {
 	if !c.hasRunner() {
@@ -125,13 +125,13 @@ func (c *claimant) startRunner() {
 	c.supervisor = s
 	noteStarted := sync.OnceFunc(func() { close(s.started) })
 	c.host.running.Go(func() {
-		runner.Supervise(c.ctx, c.log, func() error { return s.follow(c.term, noteStarted) })
+		runner.Supervise(c.ctx, c.log, func() error { return s.follow(c.epochRun, noteStarted) })
 	})
 	wake.Sleep(c.ctx, c.stepLength(), s.started)
 }
 
-// follow uses one launch, and returns why that or the term has ended.
-func (s *supervisor) follow(t *term, noteStarted func()) error {
+// follow uses one launch, and returns why that or the run has ended.
+func (s *supervisor) follow(t *epochRun, noteStarted func()) error {
 	defer noteStarted()
 	l, err := t.holdRunnerUnlessOver()
 	if err != nil {
@@ -145,7 +145,7 @@ func (s *supervisor) follow(t *term, noteStarted func()) error {
 	return cmp.Or(t.ctx.Err(), context.Cause(l.ctx))
 }
 
-func (t *term) holdRunnerUnlessOver() (*launch, error) {
+func (t *epochRun) holdRunnerUnlessOver() (*launch, error) {
 	t.host.mu.Lock()
 	defer t.host.mu.Unlock()
 	if err := cmp.Or(t.host.life.Err(), t.ctx.Err()); err != nil {

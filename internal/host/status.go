@@ -49,7 +49,7 @@ func (h *Host) Counters() *Counters { return &h.counters }
 func (h *Host) Status() Status {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	v, t := h.view.Load(), h.term.Load()
+	v, t := h.view.Load(), h.epochRun.Load()
 	s := Status{Leaving: v.leaving, Outdated: v.rulesDiffer, Silence: time.Since(h.started)}
 	s.JobStuck = h.config.Job != nil && h.config.Job.Failing()
 	if t == nil {

@@ -11,7 +11,7 @@ import (
 
 // validator does the duties of one seat under one seal. Its rounds change only under the host's lock.
 type validator struct {
-	*term
+	*epochRun
 	ctx    context.Context
 	stop   context.CancelFunc
 	sealed *pb.Epoch
@@ -26,12 +26,12 @@ type validator struct {
 }
 
 // newValidator stops the previous validator, if any.
-func newValidator(t *term, from *view, previous *validator) *validator {
+func newValidator(t *epochRun, from *view, previous *validator) *validator {
 	if previous != nil {
 		previous.stop()
 	}
 	v := &validator{
-		term: t, sealed: from.epoch, seat: from.standing.GetSeat(),
+		epochRun: t, sealed: from.epoch, seat: from.standing.GetSeat(),
 		fresh: previous == nil && t.epoch.GetSeal() == nil,
 	}
 	v.ctx, v.stop = context.WithCancel(t.ctx)

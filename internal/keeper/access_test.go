@@ -9,7 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -23,7 +23,7 @@ func TestNoOtherKeyRunsAnOperatorsCommand(t *testing.T) {
 	next := &pb.Roster{Generation: 2, Keepers: c.Network.GetKeepers()[:1], Commits: c.Genesis.GetRoster().GetCommits()[:1]}
 	for _, key := range []ed25519.PrivateKey{c.Hosts[0].Key, get(keys.Load(c.Layout.Keys(1).Path(keys.SigningFile)))} {
 		o := operator.Operator{Client: c.Client, Signer: protocol.Signer{Network: c.Operator.Network, Key: key}}
-		rows, proposal := []weights.Amount{{Name: "host-0", Amount: 1}}, ed25519.Sign(key, protocol.ProposalHash(c.Operator.Network, next))
+		rows, proposal := []csvfile.Amount{{Name: "host-0", Amount: 1}}, ed25519.Sign(key, protocol.ProposalHash(c.Operator.Network, next))
 		for _, err := range []error{
 			failure(o.Transfer(ctx, "credit", rows, operator.Credit)),
 			failure(o.Transfer(ctx, "debit", rows, operator.Debit)),

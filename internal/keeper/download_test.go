@@ -15,8 +15,8 @@ import (
 
 	"github.com/getkin/kin-openapi/openapi3"
 
+	"kestrelgrid.example/assay/internal/inspect/results"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/record/results"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )

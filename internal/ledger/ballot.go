@@ -39,7 +39,7 @@ func (s *state) readBallot(posted *pb.Ballot) (found, error) {
 	if err != nil {
 		return found{}, err
 	}
-	b, err := s.sitting().ReadBallot(posted, validator.row)
+	b, err := s.courtView().ReadBallot(posted, validator.row)
 	return found{ballot: b, validator: validator}, err
 }
 
@@ -48,7 +48,7 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 	if err != nil {
 		return Result{Err: err}
 	}
-	return resultOf(v.sitting().PreviewBallot(posted, validator.row))
+	return resultOf(v.courtView().PreviewBallot(posted, validator.row))
 }
 
 func resultOf(a court.Answer) Result {
@@ -72,9 +72,9 @@ func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 		return
 	}
 	held := l.mayHaveHeld(r.GetBatch().GetKeeper())
-	for n, answer := range l.sitting().Count(ballots, held) {
+	for n, answer := range l.courtView().Count(ballots, held) {
 		if held && !answer.Changes && l.hasRules6() {
-			if change := l.sitting().HoldCopy(ballots[n]); change != nil {
+			if change := l.courtView().HoldCopy(ballots[n]); change != nil {
 				change()
 				answer.Changes = true
 			}
@@ -94,7 +94,7 @@ func (v *View) PreviewAt(keeper uint64, cmd *pb.Command) Result {
 	if !v.hasRules6() || !slices.Contains(result.Receipt.GetFates(), pb.Fate_FATE_LATE) || !v.mayHaveHeld(keeper) {
 		return result
 	}
-	if validator, err := v.casterOf(cmd.GetBallot()); err == nil && v.sitting().WouldHoldCopy(cmd.GetBallot(), validator.row) {
+	if validator, err := v.casterOf(cmd.GetBallot()); err == nil && v.courtView().WouldHoldCopy(cmd.GetBallot(), validator.row) {
 		return Result{Changes: true}
 	}
 	return result

@@ -253,12 +253,12 @@ func (l *Ledger) advanceValidation() {
 		return
 	}
 	l.clock.pastMidpoint = true
-	l.sitting().PassMilestone()
+	l.courtView().PassMilestone()
 }
 
 func (l *Ledger) advanceEscalation() {
 	if !l.clock.pastSecondDeadline && l.now > l.summary.GetSecondDeadline() {
 		l.clock.pastSecondDeadline = true
-		l.sitting().PassMilestone()
+		l.courtView().PassMilestone()
 	}
 }

@@ -11,10 +11,10 @@ func (l *Ledger) openCourt() {
 	l.court = court.New(court.Config{Network: l.network, Epoch: l.summary, Table: l.table, Claims: l.snapshot.claims, Publish: l.addFact})
 }
 
-// sitting returns the court as of this entry. The seed must exist.
-func (s *state) sitting() *court.Sitting { return &court.Sitting{Court: s.court, Moment: s.moment()} }
+// courtView returns the court as of this entry. The seed must exist.
+func (s *state) courtView() *court.View { return &court.View{Court: s.court, Moment: s.moment()} }
 
-// moment is apart from sitting so that sitting is inlined, and its result can stay on the stack.
+// moment is apart from courtView so that courtView is inlined, and its result can stay on the stack.
 func (s *state) moment() court.Moment {
 	return court.Moment{
 		Index: s.index, Stamp: s.now, Epoch: s.summary, Roster: s.roster, NextFact: s.nextFact(),
@@ -34,12 +34,12 @@ func (s *state) planRuling(r *pb.Ruling) (change, error) {
 	if err := s.needEpoch(r.GetEpoch()); err != nil || s.court == nil {
 		return nil, err
 	}
-	return inCourt(s.sitting().PlanRuling(r)), nil
+	return inCourt(s.courtView().PlanRuling(r)), nil
 }
 
 func (s *state) planCall(call *pb.Call) (change, error) {
 	if err := s.needEpoch(call.GetEpoch()); err != nil || s.court == nil {
 		return nil, err
 	}
-	return inCourt(s.sitting().PlanCall(call)), nil
+	return inCourt(s.courtView().PlanCall(call)), nil
 }

@@ -14,29 +14,29 @@ import (
 
 // Cover returns the cover of a sealed claim, as one keeper needs it.
 func (v *View) Cover(claim uint32, keeper uint64) court.Cover {
-	return v.sitting().Cover(claim, keeper)
+	return v.courtView().Cover(claim, keeper)
 }
 
 // Glance shows cheaply whether a sealed claim's cover may have changed.
 func (v *View) Glance(claim uint32) court.Glance { return v.court.Glance(claim) }
 
 // SecondReach returns the samples that a called claim's second committee can cover, if only those vote who have done so before.
-func (v *View) SecondReach(claim uint32) vote.Samples { return v.sitting().SecondReach(claim) }
+func (v *View) SecondReach(claim uint32) vote.Samples { return v.courtView().SecondReach(claim) }
 
 // SecondVotes returns how many votes of second committees have counted, perhaps with those of later entries.
-func (v *View) SecondVotes() uint64 { return v.sitting().SecondVotes() }
+func (v *View) SecondVotes() uint64 { return v.courtView().SecondVotes() }
 
 // Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.
-func (v *View) Opened(claim uint32) (vote.Brief, *vote.Outputs) { return v.sitting().Opened(claim) }
+func (v *View) Opened(claim uint32) (vote.Brief, *vote.Outputs) { return v.courtView().Opened(claim) }
 
 // Need returns what a sealed claim needs of its committee in a round.
-func (v *View) Need(claim, round uint32) court.Need { return v.sitting().Need(claim, round) }
+func (v *View) Need(claim, round uint32) court.Need { return v.courtView().Need(claim, round) }
 
 // Brief is part of Details.
-func (v *View) Brief(claim, round uint32) vote.Brief { return v.sitting().Brief(claim, round) }
+func (v *View) Brief(claim, round uint32) vote.Brief { return v.courtView().Brief(claim, round) }
 
 // Finding returns the wrong sample of a sealed claim, or nil if it is not false.
-func (v *View) Finding(claim uint32) *pb.Finding { return v.sitting().Finding(claim) }
+func (v *View) Finding(claim uint32) *pb.Finding { return v.courtView().Finding(claim) }
 
 // Briefs answers a validator's request from this View alone, whatever epoch the request names.
 func (v *View) Briefs(r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
@@ -50,13 +50,13 @@ func (v *View) Briefs(r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 		return nil, malformed("epoch %d has %d claims, so none has index %d", v.number(), len(v.snapshot.claims), r.GetClaims()[i])
 	}
 	if len(r.GetValidator()) == 0 || !v.court.HasRound(r.GetRound()) {
-		return v.sitting().Briefs(r, absent), nil
+		return v.courtView().Briefs(r, absent), nil
 	}
 	validator, err := v.validator(r.GetValidator())
 	if err != nil {
 		return nil, err
 	}
-	return v.sitting().Briefs(r, validator.row), nil
+	return v.courtView().Briefs(r, validator.row), nil
 }
 
 // Progress says which claims are opened, which have a verdict, and which are before their second committee.
@@ -67,7 +67,7 @@ func (v *View) Progress() (*pb.GetProgressResponse, error) {
 	if v.court == nil {
 		return new(pb.GetProgressResponse), nil
 	}
-	return v.sitting().Progress(), nil
+	return v.courtView().Progress(), nil
 }
 
 // LoggedBallot is part of Details.
@@ -75,10 +75,10 @@ func (v *View) LoggedBallot(hash [32]byte) court.LoggedBallot {
 	if v.court == nil {
 		return nil
 	}
-	return v.sitting().LoggedBallot(hash)
+	return v.courtView().LoggedBallot(hash)
 }
 
 // LoggedBallots is part of Details.
 func (v *View) LoggedBallots() iter.Seq2[[]byte, court.LoggedBallot] {
-	return v.sitting().LoggedBallots()
+	return v.courtView().LoggedBallots()
 }

@@ -33,11 +33,11 @@ func (s *state) planOpening(o *pb.Opening, read found) (change, error) {
 		if err != nil {
 			return nil, err
 		}
-		read = found{opener: a, opening: s.sitting().NewOpening(uint32(a.claim), o.GetOutputs())}
+		read = found{opener: a, opening: s.courtView().NewOpening(uint32(a.claim), o.GetOutputs())}
 	}
 	if err := read.opener.checkSigner(o.GetSigner()); err != nil {
 		return nil, err
 	}
-	planned, err := s.sitting().PlanOpening(read.opening)
+	planned, err := s.courtView().PlanOpening(read.opening)
 	return inCourt(planned), err
 }

@@ -90,7 +90,7 @@ func (v *View) readCommand(cmd *pb.Command) (f found) {
 	case *pb.Command_Opening:
 		f.opener, _ = v.openerOf(kind.Opening)
 		if f.opener != nil {
-			f.opening = v.sitting().ReadOpening(uint32(f.opener.claim), kind.Opening.GetOutputs())
+			f.opening = v.courtView().ReadOpening(uint32(f.opener.claim), kind.Opening.GetOutputs())
 		}
 	case *pb.Command_Ballot:
 		f, _ = v.readBallot(kind.Ballot)

@@ -147,7 +147,7 @@ func (v *View) Host(position int) *pb.HostRecord {
 		record.RefusedVotes = v.court.RefusedVotes(m.row, v.pastCourt)
 	}
 	if m.claim != absent {
-		c := v.sitting().ClaimRecord(uint32(m.claim), v.pastCourt)
+		c := v.courtView().ClaimRecord(uint32(m.claim), v.pastCourt)
 		c.Root, c.Bond, c.UnusedOvertimeMs = h.root[:], v.claimBond(h), v.unusedOvertime(h)
 		record.Claim = c
 	}

@@ -91,7 +91,7 @@ func (l *Ledger) putInForce(r *pb.Roster, dealing *pb.Dealing) {
 	// Shares of two generations do not combine, so any signing starts again.
 	l.signing = signing{}
 	if l.court != nil {
-		l.sitting().RestartDisputes()
+		l.courtView().RestartDisputes()
 	}
 	l.revise()
 }

@@ -13,14 +13,14 @@ import (
 const membersAWorker = 256
 
 func (l *Ledger) readyToSettle() bool {
-	return l.phase() == pb.Phase_PHASE_ESCALATION && l.sitting().AllClosed() && !l.sitting().AwaitsVotes() // guard: all-closed
+	return l.phase() == pb.Phase_PHASE_ESCALATION && l.courtView().AllClosed() && !l.courtView().AwaitsVotes() // guard: all-closed
 }
 
 // settle pays and punishes, fixes the next weight table, and opens the next epoch. It returns the settled one.
 func (l *Ledger) settle() (Record, error) {
 	members := l.snapshot.members
 	l.payouts = make([]*pb.Payout, len(members))
-	l.judgement = l.sitting().Judgement()
+	l.judgement = l.courtView().Judgement()
 	parallel.Runs(len(members), membersAWorker, func(from, to int) {
 		for i := from; i < to; i++ {
 			l.payouts[i] = l.assess(members[i].account)

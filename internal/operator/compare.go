@@ -8,7 +8,7 @@ import (
 	"math"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -96,7 +96,7 @@ func (o Operator) readSurvey(ctx context.Context, now *pb.GetSettingsResponse) (
 }
 
 // accountsOf returns each row's account, or nil for one that has none. It refuses a row whose name and key do not go together.
-func (m *survey) accountsOf(rows []weights.MarketRow) ([]*pb.Account, error) {
+func (m *survey) accountsOf(rows []csvfile.MarketRow) ([]*pb.Account, error) {
 	accounts, lines := make([]*pb.Account, len(rows)), map[*pb.Account]int{}
 	for i, row := range rows {
 		keyed, named := m.byKey[string(row.Key)], m.byName[row.Name]
@@ -128,7 +128,7 @@ func (m *survey) scoreOf(a *pb.Account) (score uint64, worth float64) {
 }
 
 // Compare sets the network's scores beside a market's own. It returns the file's hosts in its order, and then the unlisted ones. It needs no key.
-func (o Operator) Compare(ctx context.Context, rows []weights.MarketRow) ([]Compared, error) {
+func (o Operator) Compare(ctx context.Context, rows []csvfile.MarketRow) ([]Compared, error) {
 	now, err := o.settings(ctx)
 	if err != nil {
 		return nil, err
@@ -140,14 +140,14 @@ func (o Operator) Compare(ctx context.Context, rows []weights.MarketRow) ([]Comp
 	return m.compare(rows)
 }
 
-func (m *survey) compare(rows []weights.MarketRow) (all []Compared, _ error) {
+func (m *survey) compare(rows []csvfile.MarketRow) (all []Compared, _ error) {
 	accounts, err := m.accountsOf(rows)
 	if err != nil {
 		return nil, err
 	}
 	var oldTotal, newTotal float64
 	listed := map[*pb.Account]bool{}
-	add := func(a *pb.Account, row weights.MarketRow, state string) {
+	add := func(a *pb.Account, row csvfile.MarketRow, state string) {
 		c := Compared{Name: cmp.Or(a.GetName(), row.Name), Key: fmt.Sprintf("%x", row.Key), State: state, Old: row.Weight}
 		if a != nil {
 			c.Key, c.Class = fmt.Sprintf("%x", a.GetKey()), protocol.ClassName(a.GetClass())
@@ -171,7 +171,7 @@ func (m *survey) compare(rows []weights.MarketRow) (all []Compared, _ error) {
 	}
 	for _, a := range m.accounts {
 		if score, _ := m.scoreOf(a); score > 0 && !listed[a] {
-			add(a, weights.MarketRow{}, Unlisted)
+			add(a, csvfile.MarketRow{}, Unlisted)
 		}
 	}
 	for i := range all {

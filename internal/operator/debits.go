@@ -5,14 +5,14 @@ import (
 	"errors"
 	"time"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // PastDebit returns the first order under an ID whose key may have had the right to debit, or nil.
 func (o Operator) PastDebit(ctx context.Context, id string) (*pb.PastOrder, error) {
 	for taken := 0; ; taken++ {
-		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: weights.SpareID(id, 0, taken)})
+		now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: csvfile.SpareID(id, 0, taken)})
 		if sendsDebitsOn(now.GetOrder()) {
 			continue
 		}
@@ -30,7 +30,7 @@ var ErrNoPayout = errors.New("is a plain debit, or one that was said to be paid 
 
 // RowsOfPayout returns the rows of a payout of a settled epoch, short ones too, and when that epoch settled.
 // The order's hash vouches for the rows.
-func (o Operator) RowsOfPayout(ctx context.Context, past *pb.PastOrder) (rows []weights.Amount, at time.Time, _ error) {
+func (o Operator) RowsOfPayout(ctx context.Context, past *pb.PastOrder) (rows []csvfile.Amount, at time.Time, _ error) {
 	order, err := o.carriedOut(ctx, past)
 	if err != nil {
 		return nil, at, err
@@ -42,7 +42,7 @@ func (o Operator) RowsOfPayout(ctx context.Context, past *pb.PastOrder) (rows []
 		if order.GetAlreadyPaid() || t.GetDebit() == 0 || t.GetAddress() == "" && !order.GetEarnings() {
 			return nil, at, ErrNoPayout
 		}
-		rows = append(rows, weights.Amount{Key: t.GetHost(), Amount: t.GetDebit(), Address: t.GetAddress(), Earnings: order.GetEarnings()})
+		rows = append(rows, csvfile.Amount{Key: t.GetHost(), Amount: t.GetDebit(), Address: t.GetAddress(), Earnings: order.GetEarnings()})
 	}
 	then, err := o.Client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: past.GetEpoch()})
 	return rows, time.UnixMilli(then.GetEpoch().GetSettledAt()), err

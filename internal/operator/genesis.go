@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -55,7 +55,7 @@ type Start struct {
 
 // FromTable starts from today's hosts. One with no balance is given what it needs to keep
 // its weight: that weight's bond, and the stake for an equal claim.
-func FromTable(rows []weights.Row, params *pb.Params) (*Start, error) {
+func FromTable(rows []csvfile.Row, params *pb.Params) (*Start, error) {
 	if err := checkUnits(rows, params); err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func FromTable(rows []weights.Row, params *pb.Params) (*Start, error) {
 }
 
 // InShadow starts with no money, and with an account for each of today's hosts. The table starts empty, since few run Assay yet.
-func InShadow(rows []weights.MarketRow, params *pb.Params) *Start {
+func InShadow(rows []csvfile.MarketRow, params *pb.Params) *Start {
 	s := &Start{Params: params, shadow: new(pb.Shadow)}
 	for _, row := range rows {
 		s.Accounts = append(s.Accounts, &pb.Account{Key: row.Key, Name: row.Name})
@@ -86,9 +86,9 @@ func InShadow(rows []weights.MarketRow, params *pb.Params) *Start {
 
 // checkUnits refuses to fund a host by a weight that is no score, unless all weights are equal.
 // Funds limit scores, and weights follow scores, so hosts that are funded alike end up weighted alike.
-func checkUnits(rows []weights.Row, params *pb.Params) error {
-	differs := func(row weights.Row) bool { return row.Weight != rows[0].Weight }
-	light := slices.IndexFunc(rows, func(row weights.Row) bool { return !row.HasBalance && row.Weight < params.GetMinScore() })
+func checkUnits(rows []csvfile.Row, params *pb.Params) error {
+	differs := func(row csvfile.Row) bool { return row.Weight != rows[0].Weight }
+	light := slices.IndexFunc(rows, func(row csvfile.Row) bool { return !row.HasBalance && row.Weight < params.GetMinScore() })
 	if light < 0 || !slices.ContainsFunc(rows, differs) {
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -56,10 +56,10 @@ func (s *Switch) Objection() error {
 }
 
 // wholeWeights returns a file's weights as they are, if the rules can take them so, and otherwise in proportion.
-func wholeWeights(rows []weights.MarketRow) []uint64 {
+func wholeWeights(rows []csvfile.MarketRow) []uint64 {
 	scale, whole := 1.0, make([]uint64, len(rows))
-	largest := slices.MaxFunc(rows, func(a, b weights.MarketRow) int { return cmp.Compare(a.Weight, b.Weight) }).Weight
-	if largest > puzzle.MaxScore || slices.ContainsFunc(rows, func(row weights.MarketRow) bool { return row.Weight != math.Trunc(row.Weight) }) {
+	largest := slices.MaxFunc(rows, func(a, b csvfile.MarketRow) int { return cmp.Compare(a.Weight, b.Weight) }).Weight
+	if largest > puzzle.MaxScore || slices.ContainsFunc(rows, func(row csvfile.MarketRow) bool { return row.Weight != math.Trunc(row.Weight) }) {
 		scale = puzzle.MaxScore / largest
 	}
 	for i, row := range rows {
@@ -69,7 +69,7 @@ func wholeWeights(rows []weights.MarketRow) []uint64 {
 }
 
 // listHash stands for a file's rows in any order. It reads no account, so it stays the same after some have closed.
-func listHash(rows []weights.MarketRow, whole []uint64) []byte {
+func listHash(rows []csvfile.MarketRow, whole []uint64) []byte {
 	hashes := make([][]byte, len(rows))
 	for i, row := range rows {
 		hashes[i] = canon.New("import-row").Text(row.Name).Bytes(row.Key).Uint(row.Balance).Uint(whole[i]).Sum()
@@ -97,7 +97,7 @@ func liveEpochOf(now *pb.GetSettingsResponse, hash []byte) (uint64, error) {
 }
 
 // PlanSwitch foresees going live with a market's file. It orders nothing.
-func (o Operator) PlanSwitch(ctx context.Context, rows []weights.MarketRow) (_ *Switch, err error) {
+func (o Operator) PlanSwitch(ctx context.Context, rows []csvfile.MarketRow) (_ *Switch, err error) {
 	whole := wholeWeights(rows)
 	s := &Switch{hash: listHash(rows, whole)}
 	if s.now, err = o.Client.ConfirmSettings(ctx); err != nil {
@@ -137,7 +137,7 @@ func (o Operator) PlanSwitch(ctx context.Context, rows []weights.MarketRow) (_ *
 }
 
 // importList returns a file's rows as the record takes them, and the transfers that admit the hosts which have no account yet.
-func (m *survey) importList(rows []weights.MarketRow, whole []uint64) (list []*pb.ImportRow, admissions []*pb.Transfer, _ error) {
+func (m *survey) importList(rows []csvfile.MarketRow, whole []uint64) (list []*pb.ImportRow, admissions []*pb.Transfer, _ error) {
 	accounts, err := m.accountsOf(rows)
 	if err != nil {
 		return nil, nil, err

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -24,7 +24,7 @@ func TestACreditDoesNotReachWhoeverAdoptedALeakedKey(t *testing.T) {
 		m := newModel(t)
 		leaked := m.n.NewHost("leaked")
 		m.adoptUnapproved(leaked)
-		for _, row := range []weights.Amount{{}, {Name: "leaked"}, {Earnings: true}} {
+		for _, row := range []csvfile.Amount{{}, {Name: "leaked"}, {Earnings: true}} {
 			row.Key, row.Amount = leaked.Public(), 5000
 			err := m.credit(m.newID(), row)
 			if a := m.account(leaked.Public()); pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY || a.GetBalance() > 0 {
@@ -38,7 +38,7 @@ func TestAMachineIsCreditedUnderItsNameAndAnOldCreditRepeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t)
 		h := m.n.Hosts[0]
-		byKey, named := weights.Amount{Key: h.Public(), Amount: 1}, weights.Amount{Key: h.Public(), Name: "alpha", Amount: 1}
+		byKey, named := csvfile.Amount{Key: h.Public(), Amount: 1}, csvfile.Amount{Key: h.Public(), Name: "alpha", Amount: 1}
 		m.must(m.credit("by key", byKey))
 		m.must(m.credit("naming", named))
 		m.adopt(h)
@@ -55,7 +55,7 @@ func TestATryThatIsOnItsWayIsVoidOnceItsRepeatIsRefusedForAMachine(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		m := newModel(t)
 		leaked := m.n.NewHost("leaked")
-		row := weights.Amount{Key: leaked.Public(), Amount: 5000}
+		row := csvfile.Amount{Key: leaked.Public(), Amount: 5000}
 		m.aroundOrder = func(post func()) error {
 			m.aroundOrder = nil
 			m.adoptUnapproved(leaked)
@@ -80,7 +80,7 @@ func TestACreditThatAnAdoptionOvertakesIsRefused(t *testing.T) {
 			post()
 			return nil
 		}
-		err := m.credit("invoice", weights.Amount{Key: leaked.Public(), Amount: 5000})
+		err := m.credit("invoice", csvfile.Amount{Key: leaked.Public(), Amount: 5000})
 		if got := m.account(leaked.Public()).GetBalance(); got > 0 || pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY {
 			t.Errorf("the credit gives %v, and the thief's machine has %d", err, got)
 		}
@@ -94,7 +94,7 @@ func TestOnlyTheLaterPartsOfACreditLookForMachinesFirst(t *testing.T) {
 		m.adoptUnapproved(leaked)
 		before, reads := m.account(honest).GetBalance(), 0
 		m.beforeRead = func(string) { reads++ }
-		rows := append(slices.Repeat([]weights.Amount{{Key: honest, Amount: 1}}, protocol.MaxTransfers), weights.Amount{Key: leaked.Public(), Amount: 1})
+		rows := append(slices.Repeat([]csvfile.Amount{{Key: honest, Amount: 1}}, protocol.MaxTransfers), csvfile.Amount{Key: leaked.Public(), Amount: 1})
 		_, err := m.operator().Transfer(t.Context(), "long", rows, Credit)
 		if moved := m.account(honest).GetBalance() - before; pb.ReasonOf(err) != pb.Reason_REASON_WRONG_KEY || moved != 0 || reads != 1 {
 			t.Errorf("it gives %v, after it has moved %d and read %d accounts", err, moved, reads)
@@ -107,9 +107,9 @@ func TestAMachinesEarningsAreListedOnceTheyAreItsOwners(t *testing.T) {
 		m := newModel(t)
 		machine := m.n.Hosts[0]
 		m.adopt(machine)
-		m.must(m.credit("naming", weights.Amount{Key: m.owner.Public(), Name: "acme", Amount: 1}))
+		m.must(m.credit("naming", csvfile.Amount{Key: m.owner.Public(), Name: "acme", Amount: 1}))
 		m.must(m.owner.Give(&pb.OwnerOrder{Machine: machine.Public(), Name: "acme/rack"}).Err)
-		m.must(m.credit("bounced", weights.Amount{Key: machine.Public(), Name: "acme/rack", Amount: 7000, Earnings: true}))
+		m.must(m.credit("bounced", csvfile.Amount{Key: machine.Public(), Name: "acme/rack", Amount: 7000, Earnings: true}))
 		if listed, err := Earners(t.Context(), m.client); len(listed) > 0 || err != nil {
 			t.Errorf("before the settlement it lists %v: %v", listed, err)
 		}

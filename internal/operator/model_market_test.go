@@ -8,7 +8,7 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -61,8 +61,8 @@ func (m *model) newID() string {
 
 func (m *model) operator() Operator { return Operator{Client: m.client, Signer: m.n.Operator} }
 
-func (m *model) credit(id string, row weights.Amount) error {
-	_, err := m.operator().Transfer(m.t.Context(), id, []weights.Amount{row}, Credit)
+func (m *model) credit(id string, row csvfile.Amount) error {
+	_, err := m.operator().Transfer(m.t.Context(), id, []csvfile.Amount{row}, Credit)
 	return err
 }
 

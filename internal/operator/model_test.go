@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -64,8 +64,8 @@ func (m *history) book(payee []byte, amount int64) {
 	m.owed[protocol.Key(payee)] = max(m.owed[protocol.Key(payee)]+amount, 0)
 }
 
-func (m *history) transfer(row weights.Amount, direction Direction) {
-	_, err := m.operator().Transfer(m.t.Context(), m.newID(), []weights.Amount{row}, direction)
+func (m *history) transfer(row csvfile.Amount, direction Direction) {
+	_, err := m.operator().Transfer(m.t.Context(), m.newID(), []csvfile.Amount{row}, direction)
 	m.must(err)
 }
 
@@ -76,7 +76,7 @@ func (m *history) step() {
 		m.playEpoch()
 	case action == 3 && protocol.Payable(m.account(payee)) > 1:
 		part := protocol.Payable(m.account(payee)) / 2
-		m.transfer(weights.Amount{Key: payee, Amount: part, Earnings: true}, Debit)
+		m.transfer(csvfile.Amount{Key: payee, Amount: part, Earnings: true}, Debit)
 		m.paidOut(payee, part)
 	case action == 4 && !m.adopted[h] && !m.gone[h]:
 		m.adoptWithEarnings(h)
@@ -84,10 +84,10 @@ func (m *history) step() {
 		m.playEpoch()
 		m.refound()
 	case action == 6:
-		m.transfer(weights.Amount{Key: payee, Amount: 700, Earnings: true}, Credit)
+		m.transfer(csvfile.Amount{Key: payee, Amount: 700, Earnings: true}, Credit)
 		m.book(payee, 700)
 	case action == 7 && m.account(payee).GetBalance() > modelDeposit/4:
-		m.transfer(weights.Amount{Key: payee, Amount: 900, Deposit: true}, Debit)
+		m.transfer(csvfile.Amount{Key: payee, Amount: 900, Deposit: true}, Debit)
 	case action == 8:
 		m.payout()
 	}
@@ -146,9 +146,9 @@ func (m *history) payout() {
 	if len(accounts) == 0 {
 		return
 	}
-	var rows []weights.Amount
+	var rows []csvfile.Amount
 	for _, a := range accounts {
-		rows = append(rows, weights.Amount{Key: a.GetKey(), Amount: protocol.Payable(a), Earnings: true})
+		rows = append(rows, csvfile.Amount{Key: a.GetKey(), Amount: protocol.Payable(a), Earnings: true})
 	}
 	id := m.newID()
 	taken, err := m.operator().Transfer(m.t.Context(), id, rows, DebitCovered)

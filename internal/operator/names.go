@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -22,7 +22,7 @@ const lookups = 256
 
 // withOldNames returns a copy of some rows, in which a name stays as it was typed if an account has just that
 // name. Earlier releases gave names with spaces at their ends, or with accents that are not composed.
-func (o Operator) withOldNames(ctx context.Context, given []weights.Amount) ([]weights.Amount, error) {
+func (o Operator) withOldNames(ctx context.Context, given []csvfile.Amount) ([]csvfile.Amount, error) {
 	rows := slices.Clone(given)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookups)
@@ -34,7 +34,7 @@ func (o Operator) withOldNames(ctx context.Context, given []weights.Amount) ([]w
 	return rows, group.Wait()
 }
 
-func (o Operator) keepOldName(ctx context.Context, row *weights.Amount) error {
+func (o Operator) keepOldName(ctx context.Context, row *csvfile.Amount) error {
 	nameOf := func(host string) (string, error) {
 		found, err := o.Client.GetAccount(ctx, &pb.GetAccountRequest{Host: host})
 		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
@@ -150,7 +150,7 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, past *pb.Past
 	if unknown == nil && takeIfAlreadyPaid(order, withoutAddedNames(given, current), past) {
 		return nil
 	}
-	longer := &pb.Order{ListHash: weights.ListHash(protocol.MaxTransfers + 1), Earnings: order.GetEarnings(), Deposit: order.GetDeposit()}
+	longer := &pb.Order{ListHash: csvfile.ListHash(protocol.MaxTransfers + 1), Earnings: order.GetEarnings(), Deposit: order.GetDeposit()}
 	if unknown == nil && takeIfCarriedOut(longer, withoutAddedNames(given, current), past) {
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the ID %q has a different order, a longer list. These rows WERE carried out as part of it, so do not give them again. "+
 			"To repeat the command, leave a row after them", past.GetId())
@@ -219,7 +219,7 @@ func (o Operator) carriedOut(ctx context.Context, past *pb.PastOrder) (*pb.Order
 // standsFor reports whether a transfer as it was given, perhaps by name alone, can have become one in an order.
 func standsFor(given, ordered *pb.Transfer) bool {
 	// A name from an earlier release reads as a tidy one once its account has closed.
-	names := []string{ordered.GetName(), weights.Name(strings.TrimSpace(ordered.GetName()))}
+	names := []string{ordered.GetName(), csvfile.Name(strings.TrimSpace(ordered.GetName()))}
 	sameHost := slices.Contains(names, given.GetName())
 	if given.GetHost() != nil {
 		sameHost = sameHost && bytes.Equal(given.GetHost(), ordered.GetHost())

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -16,14 +16,14 @@ import (
 )
 
 // Earnings returns the earnings that can be paid now, in order of key. An amount may be 0.
-func Earnings(ctx context.Context, c *client.Client) ([]weights.Amount, error) {
+func Earnings(ctx context.Context, c *client.Client) ([]csvfile.Amount, error) {
 	accounts, err := Earners(ctx, c)
 	return earningsOf(accounts), err
 }
 
-func earningsOf(accounts []*pb.Account) (rows []weights.Amount) {
+func earningsOf(accounts []*pb.Account) (rows []csvfile.Amount) {
 	for _, a := range accounts {
-		rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: protocol.Payable(a), Earnings: true})
+		rows = append(rows, csvfile.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: protocol.Payable(a), Earnings: true})
 	}
 	return rows
 }
@@ -41,7 +41,7 @@ func PayableEarnings(ctx context.Context, c *client.Client, least uint64) (Payab
 // Payable is what a payout can pay now, and what it must leave for later.
 type Payable struct {
 	// Rows are in order of key. None has the amount 0.
-	Rows []weights.Amount
+	Rows []csvfile.Amount
 	// Addresses has, by key, what each row's address stands for, if the payer's key has read them.
 	Addresses map[string]string
 	// Unreadable is due at addresses that the payer's key cannot read.
@@ -66,7 +66,7 @@ func (w *Withheld) add(amount uint64) {
 }
 
 // payableOf returns the rows that have at least some amount.
-func payableOf(rows []weights.Amount, least uint64) (p Payable) {
+func payableOf(rows []csvfile.Amount, least uint64) (p Payable) {
 	for _, row := range rows {
 		if row.Amount < max(least, 1) {
 			p.Small.add(row.Amount)
@@ -87,9 +87,9 @@ func Payouts(ctx context.Context, c *client.Client, least uint64, ring *address.
 	if listed.GetPayoutDelayMs() == 0 {
 		return PayableEarnings(ctx, c, least)
 	}
-	var rows []weights.Amount
+	var rows []csvfile.Amount
 	for _, a := range listed.GetAccounts() {
-		rows = append(rows, weights.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: protocol.Due(a), Address: a.GetPayee().GetAddress()})
+		rows = append(rows, csvfile.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: protocol.Due(a), Address: a.GetPayee().GetAddress()})
 	}
 	p := payableOf(rows, least)
 	if ring != nil {
@@ -109,7 +109,7 @@ func Payouts(ctx context.Context, c *client.Client, least uint64, ring *address.
 
 func (p *Payable) readAddresses(ring *address.Ring, accounts []*pb.Account) {
 	p.Addresses = ReadAddresses(ring, slices.DeleteFunc(slices.Clone(accounts), func(a *pb.Account) bool { return protocol.Due(a) == 0 }))
-	isUnreadable := func(row weights.Amount) bool { return p.Addresses[string(row.Key)] == "" }
+	isUnreadable := func(row csvfile.Amount) bool { return p.Addresses[string(row.Key)] == "" }
 	for _, row := range p.Rows {
 		if isUnreadable(row) {
 			p.Unreadable.add(row.Amount)
@@ -168,7 +168,7 @@ func (p *Payable) cutTo(left, least uint64) {
 		p.OverLimit.add(*amount - share)
 		*amount, left = share, left-share
 	}
-	p.Rows = slices.DeleteFunc(p.Rows, func(row weights.Amount) bool { return row.Amount == 0 })
+	p.Rows = slices.DeleteFunc(p.Rows, func(row csvfile.Amount) bool { return row.Amount == 0 })
 }
 
 // SetPayoutDelay sets how long hosts' new addresses wait, and credits are held. The same order brings an address key, unless that is nil.

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -18,12 +18,12 @@ var ErrOtherReceipt = errors.New("is not its receipt")
 type Receipt struct {
 	// ID is that of the debit, if it is known.
 	ID   string
-	Rows []weights.Amount
+	Rows []csvfile.Amount
 }
 
 // DebitAsBefore is Transfer for a debit that has a receipt already, whose rows may have been paid. If the record lacks the
 // debit, as that of a network founded from an earlier backup does, it takes just those rows, and is refused if one is short.
-func (o Operator) DebitAsBefore(ctx context.Context, id string, rows []weights.Amount, direction Direction, paid Receipt) (Transferred, error) {
+func (o Operator) DebitAsBefore(ctx context.Context, id string, rows []csvfile.Amount, direction Direction, paid Receipt) (Transferred, error) {
 	o.Cautious = false // the rows are paid, so it is too late to doubt them
 	parts, err := o.makeParts(ctx, id, rows, direction)
 	if err != nil {
@@ -50,7 +50,7 @@ func (o Operator) DebitAsBefore(ctx context.Context, id string, rows []weights.A
 func (p part) leavesOut() bool { return len(p.order.GetLeaveOut()) > 0 }
 
 // follow has a part leave out each row that does not come next in a receipt, and returns the rest of the receipt.
-func (p part) follow(receipt []weights.Amount) ([]weights.Amount, error) {
+func (p part) follow(receipt []csvfile.Amount) ([]csvfile.Amount, error) {
 	past := p.now.GetOrder()
 	p.order.SkipShort = false
 	if past == nil {
@@ -99,7 +99,7 @@ func (done PastOrders) Has(id string) bool { return len(done[id]) > 0 }
 // HasDebit reports whether enough parts of a debit were carried out to have taken all the rows of its receipt.
 func (done PastOrders) HasDebit(paid Receipt) bool {
 	for id, left := (seriesID{given: paid.ID}), len(paid.Rows); left > 0; {
-		orders := done[weights.SpareID(id.given, id.before, id.taken)]
+		orders := done[csvfile.SpareID(id.given, id.before, id.taken)]
 		switch part := slices.IndexFunc(orders, couldDebit); {
 		case part >= 0:
 			left -= protocol.MaxTransfers - len(orders[part].GetShort())

@@ -3,14 +3,14 @@ package operator
 import (
 	"testing"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 func TestBooksHaveAReceiptsDebitOnlyWithEveryPartThatTookARow(t *testing.T) {
 	const part = protocol.MaxTransfers
-	first, second := &pb.PastOrder{Id: "pay"}, &pb.PastOrder{Id: weights.PartID("pay", part)}
+	first, second := &pb.PastOrder{Id: "pay"}, &pb.PastOrder{Id: csvfile.PartID("pay", part)}
 	short, credit := &pb.PastOrder{Id: "pay", Short: []uint32{1, 2}}, &pb.PastOrder{Id: "pay", CouldNotDebit: true}
 	for name, c := range map[string]struct {
 		rows   int
@@ -25,10 +25,10 @@ func TestBooksHaveAReceiptsDebitOnlyWithEveryPartThatTookARow(t *testing.T) {
 		"both":                         {part + 1, []*pb.PastOrder{first, second}, true},
 		"the first, with short rows":   {part - 1, []*pb.PastOrder{short}, false},
 		"a credit under its ID":        {1, []*pb.PastOrder{credit}, false},
-		"that, and its spare ID":       {1, []*pb.PastOrder{credit, {Id: weights.SpareID("pay", 0, 1)}}, true},
+		"that, and its spare ID":       {1, []*pb.PastOrder{credit, {Id: csvfile.SpareID("pay", 0, 1)}}, true},
 		"the debit, and then a credit": {1, []*pb.PastOrder{first, credit}, true},
 	} {
-		if has := IndexOrders(&pb.Checkpoint{Orders: c.orders}).HasDebit(Receipt{ID: "pay", Rows: make([]weights.Amount, c.rows)}); has != c.has {
+		if has := IndexOrders(&pb.Checkpoint{Orders: c.orders}).HasDebit(Receipt{ID: "pay", Rows: make([]csvfile.Amount, c.rows)}); has != c.has {
 			t.Errorf("with %s, it has the debit: %v", name, has)
 		}
 	}

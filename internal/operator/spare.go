@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -13,7 +13,7 @@ import (
 // An ID that was used before rules 7 is closed to every role. If a key that could not debit took it, a debit takes
 // the next of a series. IDs stay taken, so every repeat comes to the same one.
 
-// seriesID has the arguments of weights.SpareID.
+// seriesID has the arguments of csvfile.SpareID.
 type seriesID struct {
 	given         string
 	before, taken int
@@ -32,7 +32,7 @@ func couldDebit(past *pb.PastOrder) bool { return !past.GetCouldNotDebit() }
 
 // lookUp gives an order its ID, and returns the record. If that has an Order, this one is made its repeat, or refused.
 func (o Operator) lookUp(ctx context.Context, order *pb.Order, id seriesID, direction Direction) (*pb.GetSettingsResponse, error) {
-	order.Id = weights.SpareID(id.given, id.before, id.taken)
+	order.Id = csvfile.SpareID(id.given, id.before, id.taken)
 	now, err := o.settingsWith(ctx, order.GetId())
 	past := now.GetOrder()
 	switch {

@@ -13,7 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -28,7 +28,7 @@ type Transferred struct {
 	// Short rows were left out, now or before, since the free balance did not cover them. They count from 1.
 	Short []int `json:"short"`
 	// Carried has the other rows, with their keys.
-	Carried []weights.Amount `json:"-"`
+	Carried []csvfile.Amount `json:"-"`
 }
 
 // Direction says what Transfer does with amounts.
@@ -60,7 +60,7 @@ type part struct {
 // Transfer credits the amounts, or debits them. The same rows under the same ID are carried out once, and the same ones
 // are left out. Others in place of those that were carried out are refused before any moves.
 // Each protocol.MaxTransfers of them are one order, which is atomic.
-func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount, direction Direction) (Transferred, error) {
+func (o Operator) Transfer(ctx context.Context, id string, rows []csvfile.Amount, direction Direction) (Transferred, error) {
 	parts, err := o.makeParts(ctx, id, rows, direction)
 	if err != nil {
 		return Transferred{}, err
@@ -68,7 +68,7 @@ func (o Operator) Transfer(ctx context.Context, id string, rows []weights.Amount
 	return o.giveParts(ctx, parts)
 }
 
-func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amount, direction Direction) (parts []part, _ error) {
+func (o Operator) makeParts(ctx context.Context, id string, rows []csvfile.Amount, direction Direction) (parts []part, _ error) {
 	if err := protocol.CheckName(id); err != nil {
 		return nil, fmt.Errorf("the ID: %w", err)
 	}
@@ -79,7 +79,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []weights.Amoun
 	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
 		before := len(parts) * protocol.MaxTransfers
 		order := &pb.Order{
-			Transfers: transfersOf(some, direction), ListHash: weights.ListHash(len(rows) - before),
+			Transfers: transfersOf(some, direction), ListHash: csvfile.ListHash(len(rows) - before),
 			SkipShort: direction >= DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
 		}
 		// Keepers of version 4 check machines' names only if they are asked to.
@@ -239,7 +239,7 @@ func (o Operator) leaveForLater(ctx context.Context, refused *pb.Order) (*pb.Pos
 	return answer, err
 }
 
-func transfersOf(rows []weights.Amount, direction Direction) []*pb.Transfer {
+func transfersOf(rows []csvfile.Amount, direction Direction) []*pb.Transfer {
 	transfers := make([]*pb.Transfer, len(rows))
 	for i, row := range rows {
 		transfers[i] = &pb.Transfer{Host: row.Key, Name: row.Name, Debit: row.Amount, Address: row.Address}
@@ -251,7 +251,7 @@ func transfersOf(rows []weights.Amount, direction Direction) []*pb.Transfer {
 }
 
 // Outcome returns the rows of an order that was carried out, and their count.
-func Outcome(order *pb.Order, answer *pb.PostOrderResponse) (rows []weights.Amount, count Transferred) {
+func Outcome(order *pb.Order, answer *pb.PostOrderResponse) (rows []csvfile.Amount, count Transferred) {
 	for _, t := range order.GetTransfers() {
 		row := amountOf(t)
 		row.Earnings = order.GetEarnings()
@@ -261,8 +261,8 @@ func Outcome(order *pb.Order, answer *pb.PostOrderResponse) (rows []weights.Amou
 	return rows, count
 }
 
-func amountOf(t *pb.Transfer) weights.Amount {
-	return weights.Amount{Name: t.GetName(), Key: t.GetHost(), Amount: t.GetCredit() + t.GetDebit(), Address: t.GetAddress()}
+func amountOf(t *pb.Transfer) csvfile.Amount {
+	return csvfile.Amount{Name: t.GetName(), Key: t.GetHost(), Amount: t.GetCredit() + t.GetDebit(), Address: t.GetAddress()}
 }
 
 // add counts the rows of the next order.
@@ -281,7 +281,7 @@ func (t *Transferred) add(part []*pb.Transfer, numbers []int, answer *pb.PostOrd
 	}
 }
 
-// idSuffix finds the numbers that weights.SpareID has added to an ID.
+// idSuffix finds the numbers that csvfile.SpareID has added to an ID.
 var idSuffix = regexp.MustCompile(`(?: from row ([0-9]+))?(?: \(debit ([0-9]+)\))?$`)
 
 // IsPartOf reports whether an order's ID is id, or that of a later part of the file that was given under id, or a spare of either.
@@ -290,5 +290,5 @@ func IsPartOf(orderID, id string) bool {
 	row, _ := strconv.Atoi(numbers[1])
 	taken, _ := strconv.Atoi(numbers[2])
 	before := max(row-1, 0)
-	return before%protocol.MaxTransfers == 0 && orderID == weights.SpareID(id, before, taken)
+	return before%protocol.MaxTransfers == 0 && orderID == csvfile.SpareID(id, before, taken)
 }

@@ -10,7 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -22,7 +22,7 @@ func TestFiveHundredMachinesEnrolAtOnceDirectlyAndThroughARelay(t *testing.T) {
 	const machines, allowance = 500, 1000
 	n, ctx := newNetwork(t, keepertest.Options{Keepers: 3}, 1), t.Context()
 	acme := protocol.Signer{Network: protocol.NetworkID(n.Network), Key: protocol.DeriveKey([]byte("acme"), true)}
-	get(n.AsOperator().Transfer(ctx, "deposit", []weights.Amount{{Name: "acme", Key: acme.Public(), Amount: ledgertest.Funds}}, operator.Credit))
+	get(n.AsOperator().Transfer(ctx, "deposit", []csvfile.Amount{{Name: "acme", Key: acme.Public(), Amount: ledgertest.Funds}}, operator.Credit))
 	for round, c := range []*client.Client{n.Client, n.connect(n.file(), n.address(1), false).Client} {
 		label := fmt.Sprint("token ", round)
 		order := get(owner.NewDrafter(ctx, c, "acme")).Fleet()

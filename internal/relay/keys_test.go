@@ -6,8 +6,8 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/operator/signing"
-	"kestrelgrid.example/assay/internal/operator/weights"
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -24,7 +24,7 @@ func TestAnOwnerBehindARelayReplacesAKeyBetweenTheClaimAndTheOpening(t *testing.
 	send := func(order *pb.OwnerOrder, err error) {
 		get(owner.Send(ctx, machine.Client, acme.OwnerOrder(get(order, err))))
 	}
-	get(n.AsOperator().Transfer(ctx, "acme", []weights.Amount{{Name: acme.Name, Key: acme.Public(), Amount: ledgertest.Funds}}, operator.Credit))
+	get(n.AsOperator().Transfer(ctx, "acme", []csvfile.Amount{{Name: acme.Name, Key: acme.Public(), Amount: ledgertest.Funds}}, operator.Credit))
 	send(drafter().Adopt(ctx, n.Operator.Approve(machine.Consent(&pb.Consent{Epoch: 1, Owner: acme.Public()})), "", ledgertest.Funds))
 
 	n.play(players, func() {

@@ -15,9 +15,9 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/consensus/pki"
+	"kestrelgrid.example/assay/internal/inspect/period"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/flood"
-	"kestrelgrid.example/assay/internal/record/period"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/speakers"

@@ -13,7 +13,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"kestrelgrid.example/assay/internal/record/results"
+	"kestrelgrid.example/assay/internal/inspect/results"
 	"kestrelgrid.example/assay/internal/support/paging"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"

@@ -40,7 +40,7 @@ type pulse struct {
 	serving bool
 	// awayUntil is the record time of the last Step in which it sent hosts to other keepers.
 	awayUntil int64
-	telling   telling
+	delivery  delivery
 	// lookedAt is the moment of the last Step, and sawTime the record time of the last in which it served.
 	lookedAt time.Duration
 	sawTime  atomic.Int64
@@ -159,8 +159,8 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	p, heard := &c.pulse, view.Heard(c.config.ID)
 	p.noteLandings(now.Now, heard)
 	p.retract()
-	p.telling.noteBreak(now.Now, millis(now.Record-p.servedUntil()))
-	justTold := p.telling.note(now, p.lookedAt, view)
+	p.delivery.noteBreak(now.Now, millis(now.Record-p.servedUntil()))
+	justTold := p.delivery.note(now, p.lookedAt, view)
 	p.noteService(now, c.serves(now, view), view) // guard: note-service
 	if now.Ready() && now.OutOfService {
 		p.awayUntil = now.Record
@@ -181,7 +181,7 @@ func (c *Core) beat(now Moment, view *ledger.View) (pause time.Duration) {
 	untilDue := millis(min(p.nextReport(view, reported)-now.Record, MaxPause.Milliseconds()))
 	// Word of the challenge goes at once, unless a majority has served since, and a gap in this keeper's service would get ahead of theirs.
 	served := view.Summary().GetServedUntil()
-	hurries := justTold && (served <= p.telling.stamp || !p.hasGap(reported, served))
+	hurries := justTold && (served <= p.delivery.stamp || !p.hasGap(reported, served))
 	if wait := max(untilDue, p.sentAt+tickGap-now.Now); wait > 0 && !hurries && reported >= p.owed.Load() {
 		return wait
 	}
@@ -275,7 +275,7 @@ func (c *Core) hasTimedLog(now time.Duration) bool {
 	case p.probe == nil:
 		probe := &beat{waitsSince: now}
 		p.probe = probe
-		c.outbox.add(heartbeat(0, 0, telling{}), func(ledger.Result) { probe.logged.Store(true) })
+		c.outbox.add(heartbeat(0, 0, delivery{}), func(ledger.Result) { probe.logged.Store(true) })
 	case p.probe.logged.Load():
 		p.lastTook, p.probe = max(now-p.probe.waitsSince, 1), nil
 	}
@@ -357,7 +357,7 @@ func (c *Core) send(b *beat, heard int64, now time.Duration) {
 	}
 	var commands []*pb.Command
 	report := func(since, until int64) {
-		commands = append(commands, heartbeat(since, until, c.pulse.telling))
+		commands = append(commands, heartbeat(since, until, c.pulse.delivery))
 		heard = until
 	}
 	for _, s := range c.pulse.spans {
@@ -378,7 +378,7 @@ func (c *Core) send(b *beat, heard int64, now time.Duration) {
 	}
 }
 
-func heartbeat(since, until int64, t telling) *pb.Command {
+func heartbeat(since, until int64, t delivery) *pb.Command {
 	h := &pb.Heartbeat{Since: since, Until: until, Told: t.told, HadChallengeAt: t.hadAt}
 	return &pb.Command{Kind: &pb.Command_Heartbeat{Heartbeat: h}}
 }

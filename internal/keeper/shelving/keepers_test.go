@@ -22,7 +22,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/statements"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/bucket"
@@ -137,7 +137,7 @@ func (n *inBuckets) refillAndFoundAgain() {
 	n.Leader()
 	n.wantSameAnswers(3)
 
-	get(n.AsOperator().Transfer(ctx, "last", []weights.Amount{{Name: "host-1", Amount: 7}}, operator.Debit))
+	get(n.AsOperator().Transfer(ctx, "last", []csvfile.Amount{{Name: "host-1", Amount: 7}}, operator.Debit))
 	fundsAt := func(c *client.Client) uint64 {
 		account := get(c.GetAccount(ctx, &pb.GetAccountRequest{Host: "host-1"})).GetAccount()
 		return account.GetBalance() + account.GetBond()
@@ -225,7 +225,7 @@ func tellSlipsWithoutTheBucket(t *testing.T, from *pb.Checkpoint) *keepertest.Cl
 		config.KeepOpenings, config.Bucket = 1, keeper.BucketConfig{Bucket: store.Open(t, "epochs"), Claim: backup.Claim}
 	}})
 	const credited = 6
-	amountOf := func(amount uint64) []weights.Amount { return []weights.Amount{{Name: "host-1", Amount: amount}} }
+	amountOf := func(amount uint64) []csvfile.Amount { return []csvfile.Amount{{Name: "host-1", Amount: amount}} }
 	get(c.AsOperator().Transfer(t.Context(), "old", amountOf(credited), operator.Credit))
 	for range 3 {
 		c.Play()

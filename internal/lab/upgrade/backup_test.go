@@ -13,9 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/inspect/audit"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
-	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"

@@ -6,11 +6,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/inspect/audit"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
-	"kestrelgrid.example/assay/internal/operator/weights"
-	"kestrelgrid.example/assay/internal/record/audit"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -55,8 +55,8 @@ func startDeployed(t *testing.T, s stopped) *network {
 // expectRepeats gives the orders of the fixture's granted keys again, with the operator's key.
 func (n *network) expectRepeats() {
 	o := operator.Operator{Client: n.client, Signer: n.operator()}
-	for id, row := range map[string]weights.Amount{"invoice-3": {Name: "bob", Amount: 4000}, "invoice-5": {Name: "carol", Amount: 600}} {
-		if done := get(o.Transfer(n.ctx, id, []weights.Amount{row}, operator.Credit)); done.Repeated != 1 {
+	for id, row := range map[string]csvfile.Amount{"invoice-3": {Name: "bob", Amount: 4000}, "invoice-5": {Name: "carol", Amount: 600}} {
+		if done := get(o.Transfer(n.ctx, id, []csvfile.Amount{row}, operator.Credit)); done.Repeated != 1 {
 			n.t.Errorf("a repeat of %s gives %+v", id, done)
 		}
 	}
@@ -86,7 +86,7 @@ func TestADeployedNetworkOfVersion6ActivatesTheNextRules(t *testing.T) {
 	}
 	// A debit is confirmed only once the backup has it.
 	o := operator.Operator{Client: n.client, Signer: n.operator()}
-	get(o.Transfer(n.ctx, "refund-7", []weights.Amount{{Name: "dave", Amount: 9, Deposit: true}}, operator.Debit))
+	get(o.Transfer(n.ctx, "refund-7", []csvfile.Amount{{Name: "dave", Amount: 9, Deposit: true}}, operator.Debit))
 }
 
 func TestTheStreamedBackupOfVersion6FoundsANetworkWithTheOpenEpochsOrders(t *testing.T) {

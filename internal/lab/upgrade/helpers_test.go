@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/inspect/audit"
 	"kestrelgrid.example/assay/internal/lab/upgrade"
-	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/inspect/audit"
 	"kestrelgrid.example/assay/internal/lab/upgrade"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
-	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -34,10 +34,10 @@ func TestOrdersOfRules3KeepTheirMeaningAfterAnUpgrade(t *testing.T) {
 	payer := operator.Operator{Client: n.client, Signer: signer("payments.key")}
 	payer.Signer.For = n.GetOperatorKey()
 	for _, id := range []string{"payout-2", "payout-3"} {
-		rows, _, err := weights.ReadAmountsFile(file(id+".csv"), true, nil)
+		rows, _, err := csvfile.ReadAmountsFile(file(id+".csv"), true, nil)
 		check(t, err)
 		again := get(payer.Transfer(n.ctx, id, rows, operator.DebitCovered))
-		if again.Done != 0 || !bytes.Equal(weights.FormatAmounts(again.Carried), get(os.ReadFile(file(id+".paid")))) {
+		if again.Done != 0 || !bytes.Equal(csvfile.FormatAmounts(again.Carried), get(os.ReadFile(file(id+".paid")))) {
 			t.Errorf("a repeat of %s gives %+v", id, again)
 		}
 	}
@@ -85,14 +85,14 @@ func TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce(t *testing.T) {
 			n := startKeepers(t, s.layout, s.atMs)
 			n.awaitUpgrade()
 			o := operator.Operator{Client: n.client, Signer: n.operator()}
-			expectListed := func() (rows []weights.Amount) {
+			expectListed := func() (rows []csvfile.Amount) {
 				t.Helper()
 				accounts, err := operator.Earners(n.ctx, n.client)
 				check(t, err)
 				listed := map[string]int64{}
 				for _, a := range accounts {
 					listed[string(a.GetKey())] = int64(a.GetEarnings())
-					rows = append(rows, weights.Amount{Key: a.GetKey(), Amount: a.GetEarnings(), Earnings: true})
+					rows = append(rows, csvfile.Amount{Key: a.GetKey(), Amount: a.GetEarnings(), Earnings: true})
 				}
 				if want := n.unpaidByStatements(); !maps.Equal(listed, want) {
 					t.Fatalf("it lists %x for %x", listed, want)
@@ -105,7 +105,7 @@ func TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce(t *testing.T) {
 			if left := expectListed(); len(left) > 0 {
 				t.Errorf("the payout leaves %v", left)
 			}
-			get(o.Transfer(n.ctx, "take back", []weights.Amount{first}, operator.Debit))
+			get(o.Transfer(n.ctx, "take back", []csvfile.Amount{first}, operator.Debit))
 			n.settleWithoutHosts(openEpoch)
 			cleanAudit(t, n.saveExports(openEpoch, true), audit.Options{Network: n.Network, Proofs: s.seen})
 		})

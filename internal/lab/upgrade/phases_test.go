@@ -15,8 +15,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/record/audit"
-	"kestrelgrid.example/assay/internal/record/explain"
+	"kestrelgrid.example/assay/internal/inspect/audit"
+	"kestrelgrid.example/assay/internal/inspect/explain"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"

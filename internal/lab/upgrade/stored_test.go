@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/inspect/audit"
+	"kestrelgrid.example/assay/internal/inspect/results"
 	"kestrelgrid.example/assay/internal/lab/upgrade"
-	"kestrelgrid.example/assay/internal/record/audit"
-	"kestrelgrid.example/assay/internal/record/results"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"

@@ -3,8 +3,8 @@ package upgrade_test
 import (
 	"testing"
 
+	"kestrelgrid.example/assay/internal/inspect/audit"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/record/audit"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/testmode"

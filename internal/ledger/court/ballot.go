@@ -92,7 +92,7 @@ func (b *Ballot) counted() (votes int) {
 }
 
 // readBallot checks the seat and the round of a well-formed ballot, whose validator has the given row of the weight table.
-func (s *Sitting) readBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
+func (s *View) readBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 	seat := s.table.Seat(int(row))
 	if given := posted.GetSeat(); seat != (committee.Seat{Offset: given.GetOffset(), Weight: given.GetWeight()}) {
 		return nil, pb.Refuse(pb.Reason_REASON_DRIFTED, "the sealed table gives this validator weight %d at offset %d, not %d at %d; fetch the seat again",
@@ -118,7 +118,7 @@ func (c *Court) keyOf(round *vote.Round, row int32) vote.Key {
 }
 
 // fateNow judges the i-th vote of a ballot, which is on the given place, and which fateBySeal would count.
-func (s *Sitting) fateNow(b *Ballot, i int, p committee.Place) pb.Fate {
+func (s *View) fateNow(b *Ballot, i int, p committee.Place) pb.Fate {
 	round := b.round.Number
 	votes, listed := s.panel(p.Claim, round)
 	switch {
@@ -136,7 +136,7 @@ func (s *Sitting) fateNow(b *Ballot, i int, p committee.Place) pb.Fate {
 	return pb.Fate_FATE_COUNTED
 }
 
-func (s *Sitting) votingClosed(round uint32) bool {
+func (s *View) votingClosed(round uint32) bool {
 	if round == protocol.FirstRound {
 		return s.Epoch.GetPhase() > pb.Phase_PHASE_VALIDATION
 	}
@@ -176,7 +176,7 @@ type Answer struct {
 
 // Count takes an entry's ballots, and then reviews all that the entry has changed. It returns an answer for each.
 // held says that their keeper had not served at the deadline, and may itself have made them late.
-func (s *Sitting) Count(ballots []*Ballot, held bool) []Answer {
+func (s *View) Count(ballots []*Ballot, held bool) []Answer {
 	answers := make([]Answer, len(ballots))
 	fresh, from := make([]*Ballot, 0, len(ballots)), make([]int, 0, len(ballots))
 	for i, b := range ballots {
@@ -205,7 +205,7 @@ func (s *Sitting) Count(ballots []*Ballot, held bool) []Answer {
 }
 
 // firstReceipt returns the receipt that a ballot got when it was logged, or nil if it has not been.
-func (s *Sitting) firstReceipt(b *Ballot) *pb.Receipt {
+func (s *View) firstReceipt(b *Ballot) *pb.Receipt {
 	earlier := s.ballots.find(&b.hash)
 	if earlier == nil {
 		return nil
@@ -213,13 +213,13 @@ func (s *Sitting) firstReceipt(b *Ballot) *pb.Receipt {
 	return ReceiptOf(b.Ballot, b.hash[:], earlier.message())
 }
 
-func (s *Sitting) receipt(b *Ballot) *pb.Receipt {
+func (s *View) receipt(b *Ballot) *pb.Receipt {
 	return &pb.Receipt{Epoch: s.Epoch.GetNumber(), BallotHash: b.hash[:], Fates: b.fates}
 }
 
 // notWorthLogging returns the receipt of a judged ballot in which nothing counts, if it is
 // a repeat or its validator's record has no room to note it. Otherwise it returns nil.
-func (s *Sitting) notWorthLogging(b *Ballot) *pb.Receipt {
+func (s *View) notWorthLogging(b *Ballot) *pb.Receipt {
 	if receipt := s.firstReceipt(b); receipt != nil {
 		return receipt
 	}
@@ -230,7 +230,7 @@ func (s *Sitting) notWorthLogging(b *Ballot) *pb.Receipt {
 }
 
 // logBallot notes a ballot whose votes have been judged and counted.
-func (s *Sitting) logBallot(b *Ballot, counted int, held bool) Answer {
+func (s *View) logBallot(b *Ballot, counted int, held bool) Answer {
 	late := 0
 	if counted < len(b.fates) {
 		late = s.noteLate(b, held)
@@ -255,7 +255,7 @@ func (s *Sitting) logBallot(b *Ballot, counted int, held bool) Answer {
 }
 
 // PreviewBallot says what a ballot would do. It also refuses ballots that the log would take, but that only fill it.
-func (s *Sitting) PreviewBallot(posted *pb.Ballot, row int32) Answer {
+func (s *View) PreviewBallot(posted *pb.Ballot, row int32) Answer {
 	b, err := s.readBallot(posted, row)
 	if err != nil {
 		return Answer{Err: err}
@@ -299,7 +299,7 @@ func (s *Sitting) PreviewBallot(posted *pb.Ballot, row int32) Answer {
 	return Answer{Changes: true}
 }
 
-func (s *Sitting) restsOnRecord(b *Ballot) bool {
+func (s *View) restsOnRecord(b *Ballot) bool {
 	round, dockets := b.round.Number, s.dockets
 	want := b.round.HashBriefsBy(b.votes, func(to []byte, claim uint32) []byte {
 		if int(claim) >= len(dockets) {

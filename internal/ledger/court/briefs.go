@@ -26,7 +26,7 @@ const (
 )
 
 // Need returns what a sealed claim needs of its committee in a round.
-func (s *Sitting) Need(claim, round uint32) Need {
+func (s *View) Need(claim, round uint32) Need {
 	known, openedAt := s.status(claim), s.claims[claim].openedAt.Load()
 	switch {
 	case s.rounds[round-1] == nil || s.PastSecondDeadline || s.claims[claim].small:
@@ -58,7 +58,7 @@ func (s *Sitting) Need(claim, round uint32) Need {
 }
 
 // Briefs answers a request for claims that exist. row is the validator's in the weight table, or negative if the request names none.
-func (s *Sitting) Briefs(r *pb.GetBriefsRequest, row int32) *pb.GetBriefsResponse {
+func (s *View) Briefs(r *pb.GetBriefsRequest, row int32) *pb.GetBriefsResponse {
 	hasVoted := s.hasVoted(row, r.GetRound())
 	answer := new(pb.GetBriefsResponse)
 	s.fetchForBriefs(r.GetClaims())
@@ -84,15 +84,15 @@ func (s *Sitting) Briefs(r *pb.GetBriefsRequest, row int32) *pb.GetBriefsRespons
 }
 
 // Brief returns a sealed claim's brief in a round. In the second, it lists no sample until the claim is called.
-func (s *Sitting) Brief(claim, round uint32) vote.Brief {
+func (s *View) Brief(claim, round uint32) vote.Brief {
 	return s.brief(claim, s.listed(claim, round))
 }
 
 // Finding returns the wrong sample of a sealed claim, or nil if it is not false.
-func (s *Sitting) Finding(claim uint32) *pb.Finding { return s.finding(claim, s.status(claim)) }
+func (s *View) Finding(claim uint32) *pb.Finding { return s.finding(claim, s.status(claim)) }
 
 // hasVoted returns a test of whether a validator has slots on a claim, and has cast them all. With no validator, none passes.
-func (s *Sitting) hasVoted(row int32, number uint32) func(claim uint32) bool {
+func (s *View) hasVoted(row int32, number uint32) func(claim uint32) bool {
 	round := s.rounds[number-1]
 	if row < 0 {
 		return func(uint32) bool { return false }
@@ -114,7 +114,7 @@ func (s *Sitting) hasVoted(row int32, number uint32) func(claim uint32) bool {
 }
 
 // Progress says which claims are opened, which have a verdict, and which are before their second committee.
-func (s *Sitting) Progress() *pb.GetProgressResponse {
+func (s *View) Progress() *pb.GetProgressResponse {
 	claims := len(s.dockets)
 	opened, decided, called := protocol.NewBitmap(claims), protocol.NewBitmap(claims), protocol.NewBitmap(claims)
 	for claim := range uint32(claims) {

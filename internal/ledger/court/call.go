@@ -30,7 +30,7 @@ func (all callers) quota(keeper uint64, keepers int) (most int) {
 }
 
 // PlanCall returns what a call of this epoch changes.
-func (s *Sitting) PlanCall(call *pb.Call) Change {
+func (s *View) PlanCall(call *pb.Call) Change {
 	keeper := call.GetKeeper()
 	if !s.isKeeper(keeper) {
 		return nil
@@ -57,7 +57,7 @@ func (s *Sitting) PlanCall(call *pb.Call) Change {
 }
 
 // callable returns those of the claims that can be called now, each once.
-func (s *Sitting) callable(claims []uint32) (found []uint32) {
+func (s *View) callable(claims []uint32) (found []uint32) {
 	seen := map[uint32]bool{}
 	for _, claim := range claims {
 		if !seen[claim] && !s.listable(claim).Empty() {
@@ -69,7 +69,7 @@ func (s *Sitting) callable(claims []uint32) (found []uint32) {
 }
 
 // listable returns the samples for which a claim can be called now.
-func (s *Sitting) listable(claim uint32) vote.Samples {
+func (s *View) listable(claim uint32) vote.Samples {
 	if !s.awaitsCover(claim) || s.rounds[1] == nil || s.votingClosed(protocol.SecondRound) || s.claims[claim].small {
 		return vote.Samples{}
 	}

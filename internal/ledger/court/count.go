@@ -10,7 +10,7 @@ import (
 // Counting is the part of an entry that must wait for those before it. Reading leaves it one bit to set for each vote.
 
 // markTheRest checks the tags of votes whose claims were opened or called after their ballots were read.
-func (s *Sitting) markTheRest(ballots []*Ballot) {
+func (s *View) markTheRest(ballots []*Ballot) {
 	m := markerPool.Get().(*marker)
 	defer markerPool.Put(m)
 	for _, b := range ballots {
@@ -24,7 +24,7 @@ func (s *Sitting) markTheRest(ballots []*Ballot) {
 }
 
 // countVotes judges and counts a ballot's votes, and returns how many count.
-func (s *Sitting) countVotes(b *Ballot) (counted int) {
+func (s *View) countVotes(b *Ballot) (counted int) {
 	// Its votes can then only be refused as duplicates.
 	plain := b.plain && !s.PastMidpoint
 	cast, patience, marked, first := s.cast, s.patience, 0, b.round.Number == protocol.FirstRound
@@ -55,7 +55,7 @@ func (s *Sitting) countVotes(b *Ballot) (counted int) {
 func (c *Court) SecondVotes() uint64 { return c.secondVotes.Load() }
 
 // judgeVote gives the i-th vote of a ballot its fate.
-func (s *Sitting) judgeVote(b *Ballot, i int) pb.Fate {
+func (s *View) judgeVote(b *Ballot, i int) pb.Fate {
 	if b.fates[i] == pb.Fate_FATE_COUNTED {
 		b.fates[i] = s.fateNow(b, i, b.place(i))
 	}
@@ -63,7 +63,7 @@ func (s *Sitting) judgeVote(b *Ballot, i int) pb.Fate {
 }
 
 // countUnusual counts the i-th vote of a ballot, of any round and mark.
-func (s *Sitting) countUnusual(b *Ballot, i int) {
+func (s *View) countUnusual(b *Ballot, i int) {
 	v := b.read[i]
 	votes, _ := s.panel(v.claim(), b.round.Number)
 	switch {
@@ -85,7 +85,7 @@ func (c *Court) touch(claim uint32) {
 }
 
 // reviewTouched reviews the claims that the entry has changed, in order of index.
-func (s *Sitting) reviewTouched() {
+func (s *View) reviewTouched() {
 	s.FetchStatuses(s.touched)
 	changed := slices.DeleteFunc(s.touched, func(claim uint32) bool { return !s.hasNews(claim) })
 	slices.Sort(changed)

@@ -143,8 +143,8 @@ type Moment struct {
 	PastMidpoint, PastSecondDeadline bool
 }
 
-// Sitting is a court at one moment. A claim's votes may show later entries too.
-type Sitting struct {
+// View is a court at one moment. A claim's votes may show later entries too.
+type View struct {
 	*Court
 	Moment
 }
@@ -163,8 +163,8 @@ func (c *Court) brief(claim uint32, listed vote.Samples) vote.Brief {
 	return vote.Brief{Claim: claim, Host: sealed.Host, Score: sealed.Score, Listed: listed}
 }
 
-func (s *Sitting) counts() *pb.Counts { return s.Epoch.GetCounts() }
+func (s *View) counts() *pb.Counts { return s.Epoch.GetCounts() }
 
-func (s *Sitting) isKeeper(id uint64) bool {
+func (s *View) isKeeper(id uint64) bool {
 	return protocol.FindKeeper(s.Roster.GetKeepers(), id) != nil
 }

@@ -28,7 +28,7 @@ type Cover struct {
 }
 
 // Cover returns the cover of a sealed claim, as one keeper needs it.
-func (s *Sitting) Cover(claim uint32, keeper uint64) Cover {
+func (s *View) Cover(claim uint32, keeper uint64) Cover {
 	known, openedAt := s.status(claim), s.claims[claim].openedAt.Load()
 	if known.final() || openedAt == 0 {
 		return Cover{Final: known.final()}
@@ -70,7 +70,7 @@ func (c *Court) Glance(claim uint32) Glance {
 }
 
 // SecondReach returns the samples that a called claim's second committee can cover, if only those vote who have done so before.
-func (s *Sitting) SecondReach(claim uint32) vote.Samples {
+func (s *View) SecondReach(claim uint32) vote.Samples {
 	round := s.rounds[1]
 	votes := make([]byte, round.Size())
 	for slot, row := range round.Committee(s.table, int(claim)) {
@@ -82,6 +82,6 @@ func (s *Sitting) SecondReach(claim uint32) vote.Samples {
 }
 
 // Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.
-func (s *Sitting) Opened(claim uint32) (vote.Brief, *vote.Outputs) {
+func (s *View) Opened(claim uint32) (vote.Brief, *vote.Outputs) {
 	return s.brief(claim, vote.All()), s.dockets[claim].outputs
 }

@@ -22,7 +22,7 @@ const (
 )
 
 // dues returns what is due of each claim's committee, by round. It has nil for a round with no votes to look at.
-func (s *Sitting) dues() (dues [2][]due) {
+func (s *View) dues() (dues [2][]due) {
 	dues[0] = make([]due, len(s.claims))
 	if s.counts().GetCalled() > 0 {
 		dues[1] = make([]due, len(s.claims))
@@ -36,7 +36,7 @@ func (s *Sitting) dues() (dues [2][]due) {
 }
 
 // dueOf returns what is due of a claim's committee. For a second one, the claim must be closed.
-func (s *Sitting) dueOf(claim, round uint32) due {
+func (s *View) dueOf(claim, round uint32) due {
 	known := s.status(claim)
 	sat := round == protocol.FirstRound && s.hasCommittee(claim) || round == protocol.SecondRound && known.second != nil
 	switch {
@@ -53,7 +53,7 @@ func (s *Sitting) dueOf(claim, round uint32) due {
 }
 
 // assessVotes counts a validator's slots of one round, and finds the lowest false claim that it backed.
-func (s *Sitting) assessVotes(p *Conduct, round *vote.Round, places []committee.Place, dues []due) {
+func (s *View) assessVotes(p *Conduct, round *vote.Round, places []committee.Place, dues []due) {
 	for _, place := range places {
 		if dues[place.Claim] == nothingDue {
 			continue

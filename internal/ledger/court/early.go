@@ -107,7 +107,7 @@ func (c *Court) markEarlyTags(o *Opening, wanted positions) {
 }
 
 // countEarlyVotes marks the votes that were waiting for an opening. As a rule, its reader has checked their tags.
-func (s *Sitting) countEarlyVotes(read *Opening) {
+func (s *View) countEarlyVotes(read *Opening) {
 	c, o := &s.claims[read.claim], *read
 	if c.refiled {
 		o.valid, o.invalid = positions{}, positions{}

@@ -43,12 +43,12 @@ type Conduct struct {
 }
 
 // AwaitsVotes reports whether a late vote is still waited for. All claims must be closed.
-func (s *Sitting) AwaitsVotes() bool {
+func (s *View) AwaitsVotes() bool {
 	return !s.PastSecondDeadline && !s.Epoch.GetDutiesExcused() && !s.allVotesAreIn()
 }
 
 // Judgement returns how each claim has ended, and what each validator did. All claims must be closed.
-func (s *Sitting) Judgement() Judgement {
+func (s *View) Judgement() Judgement {
 	j := Judgement{Ends: make([]End, len(s.claims)), Conduct: make([]Conduct, s.table.Len())}
 	for claim := range j.Ends {
 		j.Ends[claim] = s.endOf(uint32(claim))
@@ -63,7 +63,7 @@ func (s *Sitting) Judgement() Judgement {
 	return j
 }
 
-func (s *Sitting) endOf(claim uint32) End {
+func (s *View) endOf(claim uint32) End {
 	switch known := s.status(claim); {
 	case known.ruledFalse && !s.burnsBonds(claim):
 		return Mistaken
@@ -82,12 +82,12 @@ func (s *Sitting) endOf(claim uint32) End {
 }
 
 // burnsBonds reports whether a false claim's wrong sample is bonded.
-func (s *Sitting) burnsBonds(claim uint32) bool {
+func (s *View) burnsBonds(claim uint32) bool {
 	return vote.Bonded(s.ClassOf(claim)).Has(int(s.status(claim).wrongSample))
 }
 
 // conductOf takes places as room to work in.
-func (s *Sitting) conductOf(row int, dues [2][]due, places *[]committee.Place) (c Conduct) {
+func (s *View) conductOf(row int, dues [2][]due, places *[]committee.Place) (c Conduct) {
 	for i, round := range s.rounds {
 		if dues[i] != nil {
 			*places = round.Places(s.table.Seat(row), (*places)[:0])

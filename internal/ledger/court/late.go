@@ -25,7 +25,7 @@ func (c *Court) lateValid(claim, round uint32) bitSet {
 }
 
 // newlyLate yields the places of a judged ballot's late and valid votes, but for those whose slots have had one.
-func (s *Sitting) newlyLate(b *Ballot) iter.Seq[committee.Place] {
+func (s *View) newlyLate(b *Ballot) iter.Seq[committee.Place] {
 	return func(yield func(committee.Place) bool) {
 		for i, fate := range b.fates {
 			if fate != pb.Fate_FATE_LATE || b.read[i].mark() != valid { // guard: late-and-valid
@@ -39,7 +39,7 @@ func (s *Sitting) newlyLate(b *Ballot) iter.Seq[committee.Place] {
 }
 
 // noteLate marks those slots, for a ballot that a keeper has logged, and returns their number.
-func (s *Sitting) noteLate(b *Ballot, held bool) (votes int) {
+func (s *View) noteLate(b *Ballot, held bool) (votes int) {
 	for p := range s.newlyLate(b) {
 		s.lateValid(p.Claim, b.round.Number).add(p.Slot)
 		if held && b.round.Number == protocol.FirstRound {
@@ -51,7 +51,7 @@ func (s *Sitting) noteLate(b *Ballot, held bool) (votes int) {
 }
 
 // newlyHeld takes a copy of a logged ballot. It returns the places at which that was late, and whose slots are late-valid and not held.
-func (s *Sitting) newlyHeld(b *Ballot, first *pb.Receipt) (places []committee.Place) {
+func (s *View) newlyHeld(b *Ballot, first *pb.Receipt) (places []committee.Place) {
 	for i, fate := range first.GetFates() {
 		if fate != pb.Fate_FATE_LATE || b.round.Number != protocol.FirstRound {
 			continue
@@ -65,7 +65,7 @@ func (s *Sitting) newlyHeld(b *Ballot, first *pb.Receipt) (places []committee.Pl
 
 // HoldCopy returns what a copy of a logged ballot changes, if it comes through a keeper that may have held it.
 // Its host may have given up on that keeper, and sent the first through another.
-func (s *Sitting) HoldCopy(b *Ballot) Change {
+func (s *View) HoldCopy(b *Ballot) Change {
 	places := s.newlyHeld(b, s.firstReceipt(b))
 	if len(places) == 0 {
 		return nil
@@ -78,13 +78,13 @@ func (s *Sitting) HoldCopy(b *Ballot) Change {
 }
 
 // WouldHoldCopy reports whether HoldCopy has a change for a ballot.
-func (s *Sitting) WouldHoldCopy(posted *pb.Ballot, row int32) bool {
+func (s *View) WouldHoldCopy(posted *pb.Ballot, row int32) bool {
 	b, err := s.readBallot(posted, row)
 	return err == nil && s.HoldCopy(b) != nil
 }
 
 // previewLate checks the tags of a judged ballot's late votes, and returns how many slots noteLate would mark.
-func (s *Sitting) previewLate(b *Ballot) (votes int) {
+func (s *View) previewLate(b *Ballot) (votes int) {
 	m := markerPool.Get().(*marker)
 	defer markerPool.Put(m)
 	for i, fate := range b.fates {
@@ -101,7 +101,7 @@ func (s *Sitting) previewLate(b *Ballot) (votes int) {
 
 // paidLate reports whether a slot has cast a late vote that is paid. Those that cost a claim its quorum are
 // not, unless a keeper held them. So leaving a claim undecided costs as much by lateness as by silence.
-func (s *Sitting) paidLate(round uint32, p committee.Place) bool {
+func (s *View) paidLate(round uint32, p committee.Place) bool {
 	late := s.lateValid(p.Claim, round)
 	switch {
 	case !late.has(p.Slot):
@@ -112,19 +112,19 @@ func (s *Sitting) paidLate(round uint32, p committee.Place) bool {
 	return !s.lostQuorumToLateness(p.Claim) // guard: decisive-lateness
 }
 
-func (s *Sitting) lostQuorumToLateness(claim uint32) bool {
+func (s *View) lostQuorumToLateness(claim uint32) bool {
 	timely := s.tally(claim, protocol.FirstRound).valid
 	return timely < quorum && timely+s.lateValid(claim, protocol.FirstRound).len() >= quorum
 }
 
 // awaitsCopies reports whether a claim has late votes that are paid only if a keeper that held them still logs its copy.
-func (s *Sitting) awaitsCopies(claim uint32) bool {
+func (s *View) awaitsCopies(claim uint32) bool {
 	late := &s.late[claim]
 	return protocol.RulesOf(s.Epoch) >= protocol.Version6 && late.valid != late.held && s.lostQuorumToLateness(claim)
 }
 
 // allVotesAreIn reports whether every owed slot of a first committee has voted, in time or late. All claims must be closed.
-func (s *Sitting) allVotesAreIn() bool {
+func (s *View) allVotesAreIn() bool {
 	for ; int(s.complete) < len(s.claims); s.complete++ {
 		t := s.tally(s.complete, protocol.FirstRound)
 		cast := t.valid + t.invalid + s.lateValid(s.complete, protocol.FirstRound).len()

@@ -82,7 +82,7 @@ func ReceiptOf(b *pb.Ballot, hash []byte, logged LoggedBallot) *pb.Receipt {
 }
 
 // LoggedBallot returns what the epoch knows of the ballot with a hash, or nil if it has none.
-func (s *Sitting) LoggedBallot(hash [32]byte) LoggedBallot {
+func (s *View) LoggedBallot(hash [32]byte) LoggedBallot {
 	if b := s.ballots.find(&hash); b != nil {
 		return b.message()
 	}
@@ -90,7 +90,7 @@ func (s *Sitting) LoggedBallot(hash [32]byte) LoggedBallot {
 }
 
 // LoggedBallots yields a settled epoch's ballots in order of hash.
-func (s *Sitting) LoggedBallots() iter.Seq2[[]byte, LoggedBallot] {
+func (s *View) LoggedBallots() iter.Seq2[[]byte, LoggedBallot] {
 	return func(yield func([]byte, LoggedBallot) bool) {
 		var all []*loggedBallot
 		for i := range s.ballots.chains {

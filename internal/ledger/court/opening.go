@@ -13,12 +13,12 @@ func (c *Court) IsOpened(claim uint32) bool {
 }
 
 // NewOpening is ReadOpening with none of the work that can be done ahead.
-func (s *Sitting) NewOpening(claim uint32, outputs []byte) *Opening {
+func (s *View) NewOpening(claim uint32, outputs []byte) *Opening {
 	return &Opening{claim: claim, outputs: vote.Opened(outputs), hasFailedSample: protocol.FailedSamples(s.ClassOf(claim), outputs) > 0}
 }
 
 // PlanOpening returns what a claim's valid opening changes.
-func (s *Sitting) PlanOpening(o *Opening) (Change, error) {
+func (s *View) PlanOpening(o *Opening) (Change, error) {
 	claim := o.claim
 	switch {
 	case s.IsOpened(claim):

@@ -14,7 +14,7 @@ const undoneVotes = 1 << 18
 func (c *Court) Changes() *undo.Log { return c.changes }
 
 // noteVotes lets readers leave out a ballot that is about to be counted.
-func (s *Sitting) noteVotes(b *Ballot) {
+func (s *View) noteVotes(b *Ballot) {
 	if s.votingClosed(b.round.Number) {
 		return
 	}

@@ -58,7 +58,7 @@ func (o *outlook) secondPatience(by *covering) uint8 {
 	return uint8(max(vote.SecondLacks(valid[:], o.uncovered), 1))
 }
 
-func (s *Sitting) setPatience(claim uint32, o *outlook) {
+func (s *View) setPatience(claim uint32, o *outlook) {
 	by := s.coveringOf(claim)
 	s.patience[claim], s.secondPatience[claim] = o.patience(s.firstPanel(claim), by), o.secondPatience(by)
 }

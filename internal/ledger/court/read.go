@@ -46,7 +46,7 @@ func (v readVote) usual() bool {
 func (v readVote) oneIfMarked() int { return int(v|v>>1) % 2 }
 
 // ReadOpening takes the outputs of a sealed claim's valid opening.
-func (s *Sitting) ReadOpening(claim uint32, outputs []byte) *Opening {
+func (s *View) ReadOpening(claim uint32, outputs []byte) *Opening {
 	o := s.NewOpening(claim, outputs)
 	// Side by side they take few pages, which makes each vote's look at them cheaper.
 	if !s.outputsTaken[claim].Swap(true) {
@@ -58,7 +58,7 @@ func (s *Sitting) ReadOpening(claim uint32, outputs []byte) *Opening {
 }
 
 // ReadBallot is readBallot for a ballot that is to be counted. It also judges the votes by the seal, and checks their tags.
-func (s *Sitting) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
+func (s *View) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 	b, err := s.readBallot(posted, row)
 	if err != nil {
 		return nil, err
@@ -89,7 +89,7 @@ func (s *Sitting) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 }
 
 // allCalled reports whether the briefs of a ballot of the second round can no longer change.
-func (s *Sitting) allCalled(b *Ballot) bool {
+func (s *View) allCalled(b *Ballot) bool {
 	for i, v := range b.read {
 		if b.fates[i] == pb.Fate_FATE_NO_SUCH_CLAIM {
 			continue
@@ -102,7 +102,7 @@ func (s *Sitting) allCalled(b *Ballot) bool {
 }
 
 // markAhead checks the tags of the votes whose claims are ready for that, and files those of early votes.
-func (s *Sitting) markAhead(b *Ballot) {
+func (s *View) markAhead(b *Ballot) {
 	m := markerPool.Get().(*marker)
 	defer markerPool.Put(m)
 	unmarked := make([]uint16, 0, committee.SecondSlots)

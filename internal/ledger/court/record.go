@@ -8,7 +8,7 @@ import (
 )
 
 // ClaimRecord returns all that has happened to a claim since the seal.
-func (s *Sitting) ClaimRecord(index uint32, past *undo.Past) *pb.ClaimRecord {
+func (s *View) ClaimRecord(index uint32, past *undo.Past) *pb.ClaimRecord {
 	// The status comes first, so that the votes are no older than the facts that rest on them.
 	known := cmp.Or(undo.Load(past, &s.statuses[index]), &untouched)
 	record := &pb.ClaimRecord{
@@ -31,7 +31,7 @@ func (s *Sitting) ClaimRecord(index uint32, past *undo.Past) *pb.ClaimRecord {
 }
 
 // published returns a fact if it is one of this moment's, so that whoever is shown one can also be given its proof.
-func (s *Sitting) published(f *pb.Fact) *pb.Fact {
+func (s *View) published(f *pb.Fact) *pb.Fact {
 	if f == nil || f.GetSeq() >= s.NextFact {
 		return nil
 	}
@@ -39,7 +39,7 @@ func (s *Sitting) published(f *pb.Fact) *pb.Fact {
 }
 
 // finding returns the wrong sample of a false claim, which is the only opened output that is public before settlement.
-func (s *Sitting) finding(index uint32, known *status) *pb.Finding {
+func (s *View) finding(index uint32, known *status) *pb.Finding {
 	if !known.ruledFalse {
 		return nil
 	}

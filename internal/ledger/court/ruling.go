@@ -76,7 +76,7 @@ func (e *evidence) lacksSecond() (samples vote.Samples) {
 }
 
 // stripe returns the samples of a claim that a keeper's word covers alone. Any other takes two keepers.
-func (s *Sitting) stripe(claim uint32, keeper uint64) vote.Samples {
+func (s *View) stripe(claim uint32, keeper uint64) vote.Samples {
 	keepers := s.Roster.GetKeepers()
 	place := slices.IndexFunc(keepers, func(k *pb.Keeper) bool { return k.GetId() == keeper })
 	if place < 0 {
@@ -112,7 +112,7 @@ func (e *evidence) findDispute(sample int) int {
 }
 
 // PlanRuling returns what a well-formed ruling of this epoch changes.
-func (s *Sitting) PlanRuling(r *pb.Ruling) Change {
+func (s *View) PlanRuling(r *pb.Ruling) Change {
 	if !s.awaitsCover(r.GetClaim()) || !s.isKeeper(r.GetKeeper()) {
 		return nil
 	}
@@ -152,7 +152,7 @@ func (s *Sitting) PlanRuling(r *pb.Ruling) Change {
 }
 
 // planGivingUp ends a claim that would keep its epoch open. Until the second deadline, other keepers may yet decide it.
-func (s *Sitting) planGivingUp(r *pb.Ruling) Change {
+func (s *View) planGivingUp(r *pb.Ruling) Change {
 	if !s.PastSecondDeadline {
 		return nil
 	}
@@ -175,7 +175,7 @@ func (s *Sitting) planGivingUp(r *pb.Ruling) Change {
 }
 
 // awaitsCover reports whether a claim exists, is opened, and is not accepted, false or given up.
-func (s *Sitting) awaitsCover(claim uint32) bool {
+func (s *View) awaitsCover(claim uint32) bool {
 	return int(claim) < len(s.claims) && s.IsOpened(claim) && !s.status(claim).final()
 }
 
@@ -206,7 +206,7 @@ func (e *evidence) weigh(sample int, keeper uint64, wrong bool, keepers int) {
 
 // RestartDisputes drops the rulings of unfinished disputes. Otherwise a new roster could have
 // nobody left to rule, or be small enough for the word of a keeper that has left to punish on its own.
-func (s *Sitting) RestartDisputes() {
+func (s *View) RestartDisputes() {
 	for index := range uint32(len(s.claims)) {
 		if known := s.status(index); known.final() || known.disputed.Empty() {
 			continue

@@ -14,7 +14,7 @@ var quorum = committee.Quorum(committee.Slots) // guard: quorum
 func blocking() int { return committee.Slots - quorum + 1 }
 
 // PassMilestone reviews every claim, once the midpoint or a deadline has passed. The early votes that are left are void.
-func (s *Sitting) PassMilestone() {
+func (s *View) PassMilestone() {
 	s.dropEarlyTags()
 	for index := range uint32(len(s.claims)) {
 		if s.hasNews(index) {
@@ -24,7 +24,7 @@ func (s *Sitting) PassMilestone() {
 }
 
 // uncovered returns the samples of a claim that nobody has vouched for.
-func (s *Sitting) uncovered(index uint32, known *status) vote.Samples {
+func (s *View) uncovered(index uint32, known *status) vote.Samples {
 	byVotes := s.firstPanel(index).covered(s.coveringOf(index), vote.All())
 	return byVotes.Union(s.bySecond(index, known)).Without(known.disputed).Union(known.byKeepers).Complement()
 }
@@ -44,7 +44,7 @@ type tally struct {
 	toCome int
 }
 
-func (s *Sitting) tally(index, round uint32) tally {
+func (s *View) tally(index, round uint32) tally {
 	votes, _ := s.panel(index, round)
 	var t tally
 	t.valid, t.invalid = votes.count()
@@ -61,7 +61,7 @@ type outlook struct {
 	uncovered vote.Samples
 }
 
-func (s *Sitting) outlook(index uint32, was *status) outlook {
+func (s *View) outlook(index uint32, was *status) outlook {
 	o := outlook{*was, s.tally(index, protocol.FirstRound), s.uncovered(index, was)}
 	sound := o.uncovered.Empty() && !was.ruledFalse && !was.givenUp
 	o.accepted = was.accepted || sound && !was.hasFailedSample
@@ -77,7 +77,7 @@ func (c *Court) cannotBePaid(index uint32, known *status) bool {
 }
 
 // hasNews reports whether a review would change a claim. If not, it sets the claim's patience.
-func (s *Sitting) hasNews(index uint32) bool {
+func (s *View) hasNews(index uint32) bool {
 	was := s.status(index)
 	if was.closed() {
 		s.patience[index] = mostPatience
@@ -92,7 +92,7 @@ func (s *Sitting) hasNews(index uint32) bool {
 }
 
 // review draws every conclusion that a claim's state now allows, so each is written the moment it is certain.
-func (s *Sitting) review(index uint32) {
+func (s *View) review(index uint32) {
 	was := s.status(index)
 	o := s.outlook(index, was)
 	is, first := o.status, o.first
@@ -123,7 +123,7 @@ type conclusion struct {
 }
 
 // judge returns a claim's verdict, if that is certain.
-func (s *Sitting) judge(index uint32, known *status, t tally) conclusion {
+func (s *View) judge(index uint32, known *status, t tally) conclusion {
 	switch {
 	case s.claims[index].small && s.openedInTime(index):
 		return conclusion{pb.Outcome_OUTCOME_UNDECIDED, pb.Basis_BASIS_SMALL_CLASS}
@@ -148,7 +148,7 @@ func (s *Sitting) judge(index uint32, known *status, t tally) conclusion {
 }
 
 // resolve returns an undecided claim's resolution, if that is certain.
-func (s *Sitting) resolve(index uint32, known *status) conclusion {
+func (s *View) resolve(index uint32, known *status) conclusion {
 	switch {
 	case known.ruledFalse:
 		return conclusion{pb.Outcome_OUTCOME_REJECTED, pb.Basis_BASIS_RULING}
@@ -167,7 +167,7 @@ func (s *Sitting) resolve(index uint32, known *status) conclusion {
 }
 
 // conclude publishes and counts a fact about a claim. It returns nil if there is no conclusion.
-func (s *Sitting) conclude(index uint32, c conclusion, t tally) *pb.Fact {
+func (s *View) conclude(index uint32, c conclusion, t tally) *pb.Fact {
 	if c == (conclusion{}) {
 		return nil
 	}
@@ -196,7 +196,7 @@ func (s *Sitting) conclude(index uint32, c conclusion, t tally) *pb.Fact {
 }
 
 // AllClosed reports whether every claim has all its facts.
-func (s *Sitting) AllClosed() bool {
+func (s *View) AllClosed() bool {
 	c := s.counts()
 	return c.GetPassed()+c.GetFailed()+c.GetUpheld()+c.GetRejected()+c.GetAbandoned() == c.GetClaims()
 }

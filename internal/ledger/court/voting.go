@@ -82,11 +82,11 @@ func (s *status) closed() bool {
 }
 
 // hasCommittee reports whether a claim has a first committee.
-func (s *Sitting) hasCommittee(claim uint32) bool {
+func (s *View) hasCommittee(claim uint32) bool {
 	return !s.claims[claim].small && s.openedInTime(claim)
 }
 
-func (s *Sitting) openedInTime(claim uint32) bool {
+func (s *View) openedInTime(claim uint32) bool {
 	openedAt := s.claims[claim].openedAt.Load()
 	return openedAt != 0 && openedAt <= s.Epoch.GetMidpoint()
 }

@@ -19,7 +19,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
@@ -127,7 +127,7 @@ func TestAKeeperThatWasRolledBackDoesNotContinueTheLog(t *testing.T) {
 
 // debit returns a copy of the data folder that knows a debit to be committed.
 func (m *market) debit(id string) string {
-	get(m.AsOperator().Transfer(m.t.Context(), id, []weights.Amount{{Name: "host-1", Amount: 7}}, operator.Debit))
+	get(m.AsOperator().Transfer(m.t.Context(), id, []csvfile.Amount{{Name: "host-1", Amount: 7}}, operator.Debit))
 	get(0, m.AsOperator().Release(m.t.Context()))
 	m.Stop(1)
 	defer m.Start(1)
@@ -171,7 +171,7 @@ func TestOfTwoSurvivorsTailsTheOneOfTheLaterTermIsReplayed(t *testing.T) {
 	t.Parallel()
 	m := foundMarket(t, keepertest.Options{OnRaft: true})
 	m.settle(1)
-	get(m.AsOperator().Transfer(t.Context(), "in doubt", []weights.Amount{{Name: "host-1", Amount: 7}}, operator.Debit))
+	get(m.AsOperator().Transfer(t.Context(), "in doubt", []csvfile.Amount{{Name: "host-1", Amount: 7}}, operator.Debit))
 	index := m.Answer(1).GetBookedIndex()
 	m.Stop(1)
 	// Neither disk knows the debit's entry to be committed. On one, a later leader has replaced it.

@@ -13,7 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/testmode"
@@ -27,7 +27,7 @@ type staysOnRaft struct{ keeper.Replica }
 func (staysOnRaft) Compact(uint64, []byte) error { return nil }
 
 func (m *market) takeSeven(id string) {
-	get(m.AsOperator().Transfer(m.t.Context(), id, []weights.Amount{{Name: "host-1", Amount: 7}}, operator.Debit))
+	get(m.AsOperator().Transfer(m.t.Context(), id, []csvfile.Amount{{Name: "host-1", Amount: 7}}, operator.Debit))
 }
 
 // salvaged returns the books that some data folders give.

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -103,7 +103,7 @@ type payout struct {
 func numberedID(number uint64) string { return fmt.Sprint("payouts run ", number) }
 
 // newPayout takes what each row's address stands for, by key.
-func newPayout(number uint64, rows []weights.Amount, addresses map[string]string, now time.Time) *payout {
+func newPayout(number uint64, rows []csvfile.Amount, addresses map[string]string, now time.Time) *payout {
 	// Many banks take IDs of up to 35 characters.
 	const idBytes = 16
 	p := &payout{heading: heading{ID: numberedID(number), Number: number, Made: now}}
@@ -132,9 +132,9 @@ func (p *payout) in(states ...state) []*payment {
 func (p *payout) taken() []*payment { return p.in(debited, pending, sent, bounced, returned) }
 
 // rowsOf returns payments as the rows of a debit.
-func rowsOf(payments []*payment) (rows []weights.Amount) {
+func rowsOf(payments []*payment) (rows []csvfile.Amount) {
 	for _, m := range payments {
-		rows = append(rows, weights.Amount{Key: m.Account[:], Amount: m.Amount, Address: m.Signed, Earnings: m.Signed == ""})
+		rows = append(rows, csvfile.Amount{Key: m.Account[:], Amount: m.Amount, Address: m.Signed, Earnings: m.Signed == ""})
 	}
 	return rows
 }

@@ -12,7 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -84,15 +84,15 @@ func (r *run) credit(ctx context.Context, p *payout, m *payment) error {
 	if err != nil {
 		return err
 	}
-	give := func(to weights.Amount) error {
+	give := func(to csvfile.Amount) error {
 		to.Amount, to.Earnings = m.Amount, true
-		_, err := r.Returner.Transfer(ctx, id, []weights.Amount{to}, operator.Credit)
+		_, err := r.Returner.Transfer(ctx, id, []csvfile.Amount{to}, operator.Credit)
 		return err
 	}
 	if chosen := cmp.Or(r.ReturnTo[m.ID], m.ReturnedTo); chosen != "" {
-		return give(weights.Amount{Name: chosen})
+		return give(csvfile.Amount{Name: chosen})
 	}
-	refusal := give(weights.Amount{Key: m.Account[:]})
+	refusal := give(csvfile.Amount{Key: m.Account[:]})
 	if refusal == nil || client.Retryable(refusal) {
 		return refusal
 	}
@@ -107,6 +107,6 @@ func (r *run) credit(ctx context.Context, p *payout, m *payment) error {
 		// Only a name from the operator shows that it has approved the adoption. A thief can adopt the key of a closed account.
 		return fmt.Errorf("it has become a machine of owner %x: ask the host whom to pay, and give --return-to %s=ACCOUNT", a.GetOwner(), m.ID)
 	default:
-		return give(weights.Amount{Name: a.GetName()})
+		return give(csvfile.Amount{Name: a.GetName()})
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/assay/client"
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -81,7 +81,7 @@ func (r *run) takeOverOne(name string) error {
 
 // readScripts reads the files whose paths begin with stem.
 func readScripts(stem, name string) (*payout, error) {
-	rows, _, err := weights.ReadAmountsFile(stem+listSuffix, true, weights.Totals{})
+	rows, _, err := csvfile.ReadAmountsFile(stem+listSuffix, true, csvfile.Totals{})
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func readProgress(p *payout, stem string) error {
 		p.GuessedID = false // the run will give the debit under this ID
 		return err
 	}
-	paid, isReceipt := weights.ParseReceipt(receipt)
+	paid, isReceipt := csvfile.ParseReceipt(receipt)
 	marks, err := readIfThere(stem + marksSuffix)
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import { at } from "../frame.js";
 const VERIFIER = join(import.meta.dirname, "../../..");
 const ENTRY = join(VERIFIER, "src/browser/index.ts");
 export const PACKAGE = join(VERIFIER, "proof");
-export const EMBEDDED = join(VERIFIER, "../internal/record/explorer/assets/assay-proof.js");
+export const EMBEDDED = join(VERIFIER, "../internal/inspect/explorer/assets/assay-proof.js");
 
 const withoutNode: Plugin = {
   name: "without Node",

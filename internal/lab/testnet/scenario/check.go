@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 )
@@ -84,7 +84,7 @@ func (s *Scenario) checkHosts(dir string) error {
 
 func (s *Scenario) readWeights(dir string) (err error) {
 	path := locateFile(dir, s.Hosts.WeightsFile)
-	if s.rows, err = weights.ReadFile(path, nil); err != nil {
+	if s.rows, err = csvfile.ReadFile(path, nil); err != nil {
 		return fmt.Errorf("hosts.weights_file: %w", err)
 	}
 	for _, row := range s.rows {

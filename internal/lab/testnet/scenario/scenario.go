@@ -16,7 +16,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"kestrelgrid.example/assay/internal/operator/weights"
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/support/textfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -79,7 +79,7 @@ type Scenario struct {
 	// UpgradeFrom is the program of the release before this one. The network starts on it, and is upgraded as it runs.
 	UpgradeFrom string `toml:"upgrade_from,omitempty"`
 
-	rows    []weights.Row         // the content of Hosts.WeightsFile
+	rows    []csvfile.Row         // the content of Hosts.WeightsFile
 	modules map[string]moduleFile // by the names that the scenario gives their files
 }
 
