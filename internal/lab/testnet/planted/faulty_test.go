@@ -75,6 +75,7 @@ type faultyRun struct {
 const (
 	skipped     = "skipped an unsound entry"
 	omits       = "it leaves a proposal out"
+	heldPost    = "held a post"
 	falseAck    = "gave a false acknowledgement"
 	twoFaced    = "has signed two histories"
 	stampsAhead = "its stamps are ahead"
@@ -83,7 +84,7 @@ const (
 var faultyRuns = []faultyRun{
 	{fault: "forger", scenario: oneEpoch, shows: skipped, leavesEvidence: true},
 	{fault: "forger", scenario: oneEpoch, leads: true, ofFive: true, shows: skipped, leavesEvidence: true},
-	{fault: "censor", scenario: oneEpoch, shows: "held a post"},
+	{fault: "censor", scenario: oneEpoch, shows: heldPost},
 	{fault: "censor", scenario: oneEpoch, leads: true, shows: omits},
 	{fault: "censor", scenario: briefEpoch, leads: true, ofFive: true, shows: omits},
 	{fault: "censor", scenario: shortEpoch, leads: true, ofFive: true, shows: omits},
@@ -117,20 +118,40 @@ func TestOneFaultyBuildBreaksNoPromiseAndNoPayout(t *testing.T) {
 	for _, f := range faultyRuns {
 		t.Run(f.name(), func(t *testing.T) {
 			t.Parallel()
-			r := f.play(t, binary)
-			judged := slices.ContainsFunc(r.Promises, func(p promise.Result) bool { return p.Promise == "P11" })
-			if len(r.Violations) > 0 || !judged {
-				t.Errorf("violations: %v", r.Violations)
+			for range f.mostPlays() {
+				r, hasStruck := f.play(t, binary)
+				f.judge(t, r)
+				if hasStruck {
+					return
+				}
+				t.Logf("no log has %q", f.shows)
 			}
-			if f.scenario == shortEpoch && r.HonestPayLostWorst > mostLostInAShortEpoch {
-				t.Errorf("a host has lost %.0f%% of its pay", 100*r.HonestPayLostWorst)
-			}
+			t.Error("the fault may not have struck")
 		})
 	}
 }
 
+// mostPlays is above one for a fault that waits for posts. A keeper that stalls early loses its hosts to the others, and then gets none.
+// Each play is judged, whether or not the fault has struck.
+func (f faultyRun) mostPlays() int {
+	if f.shows == falseAck || f.shows == heldPost {
+		return 3
+	}
+	return 1
+}
+
+func (f faultyRun) judge(t *testing.T, r *report.Report) {
+	judged := slices.ContainsFunc(r.Promises, func(p promise.Result) bool { return p.Promise == "P11" })
+	if len(r.Violations) > 0 || !judged {
+		t.Errorf("violations: %v", r.Violations)
+	}
+	if f.scenario == shortEpoch && r.HonestPayLostWorst > mostLostInAShortEpoch {
+		t.Errorf("a host has lost %.0f%% of its pay", 100*r.HonestPayLostWorst)
+	}
+}
+
 // play runs the scenario, and then a payout while epochs go on.
-func (f faultyRun) play(t *testing.T, binary string) *report.Report {
+func (f faultyRun) play(t *testing.T, binary string) (_ *report.Report, hasStruck bool) {
 	keepers := "keepers = 6"
 	if f.ofFive {
 		keepers = "keepers = 5"
@@ -152,9 +173,7 @@ func (f faultyRun) play(t *testing.T, binary string) *report.Report {
 	if !errors.Is(err, errPlayed) {
 		t.Fatal(err)
 	}
-	if exec.Command("grep", "-rqF", f.shows, scenario.Folder(dir).Logs()).Run() != nil {
-		t.Errorf("no log has %q, so the fault may not have struck", f.shows)
-	}
+	hasStruck = exec.Command("grep", "-rqF", f.shows, scenario.Folder(dir).Logs()).Run() == nil
 	isOther := func(id uint64) bool { return id != theFaultyOne }
 	if slices.ContainsFunc(played.Accused, isOther) || len(played.Accused) == 0 && f.leavesEvidence {
 		t.Errorf("keepers %v were accused", played.Accused)
@@ -162,7 +181,7 @@ func (f faultyRun) play(t *testing.T, binary string) *report.Report {
 	r, err := report.FromFolder(dir)
 	check(t, err)
 	logReport(t, r)
-	return r
+	return r, hasStruck
 }
 
 // payAndRecord runs the deployment page's payout script. It then adds to the history who is faulty, the bank's books, and the other keepers' word.
