@@ -12,12 +12,17 @@ import (
 
 // Books returns the network's totals at the end of an epoch, or so far in the open one, which 0 stands for. Two keepers have given the same.
 func (c *Client) Books(ctx context.Context, epoch uint64) (*pb.Books, error) {
-	agreed, err := confirmGist(ctx, c, (*Client).ListFigures, &pb.ListFiguresRequest{Epochs: []uint64{epoch}}, func(answer *pb.ListFiguresResponse) string {
-		books := answer.GetFigures()[0].GetBooks()
+	return c.agreedBooks(ctx, epoch, func(books *pb.Books) string {
 		if !books.GetSettled() {
 			books = &pb.Books{Epoch: books.GetEpoch(), Totals: books.GetTotals()} // its stamp moves with each entry
 		}
 		return books.String()
+	})
+}
+
+func (c *Client) agreedBooks(ctx context.Context, epoch uint64, gist func(*pb.Books) string) (*pb.Books, error) {
+	agreed, err := confirmGist(ctx, c, (*Client).ListFigures, &pb.ListFiguresRequest{Epochs: []uint64{epoch}}, func(answer *pb.ListFiguresResponse) string {
+		return gist(answer.GetFigures()[0].GetBooks())
 	})
 	if err != nil {
 		return nil, err

@@ -19,6 +19,9 @@ import (
 )
 
 func (m *mock) ListFigures(ctx context.Context, r *pb.ListFiguresRequest) (*pb.ListFiguresResponse, error) {
+	if m.figures != nil {
+		return &pb.ListFiguresResponse{Figures: []*pb.Figures{{Books: m.figures(r.GetEpochs()[0])}}}, nil
+	}
 	if answer, is := scripted[*pb.ListFiguresResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}

@@ -50,7 +50,7 @@ func (c *Client) FeedFrom(ctx context.Context, epoch, last uint64) iter.Seq2[[]p
 // FeedFromNow is FeedFrom for the open epoch, less the items from before the log's last entry. It fails if epoch last has settled.
 func (c *Client) FeedFromNow(ctx context.Context, last uint64) iter.Seq2[[]proof.Item, error] {
 	return func(yield func([]proof.Item, error) bool) {
-		// The stamp is one keeper's word, and this machine's clock may be wrong. Only both together can make the feed start late.
+		// This machine's clock may be wrong, so it can only make the feed start earlier than the record's.
 		began := time.Now()
 		open, err := c.awaitBooks(ctx, 0)
 		now, first := min(open.GetStamp(), began.UnixMilli()), open.GetEpoch()
@@ -79,10 +79,10 @@ func (c *Client) FeedFromNow(ctx context.Context, last uint64) iter.Seq2[[]proof
 	}
 }
 
-// awaitBooks is Books, through any outage.
+// awaitBooks is Books, through any outage. Two keepers have also given the same stamp.
 func (c *Client) awaitBooks(ctx context.Context, epoch uint64) (*pb.Books, error) {
 	for {
-		books, err := c.Books(ctx, epoch)
+		books, err := c.agreedBooks(ctx, epoch, (*pb.Books).String)
 		if !Retryable(err) {
 			return books, err
 		}

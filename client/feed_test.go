@@ -277,3 +277,33 @@ func TestOnlyAListThatAddsUpPassesForAllAccounts(t *testing.T) {
 		}
 	}
 }
+
+func TestOneKeepersFalseStampMakesAFeedFromNowSkipNoEpoch(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, mocks, feed := startFeed(t)
+		// Epoch 2 settles while the first answer is on its way.
+		began := time.Now().UnixMilli()
+		stamps := map[uint64]int64{1: began - 1, 2: began + 1}
+		settled := feed.items[2*itemsAnEpoch-1].GetBooks()
+		settled.Stamp = stamps[2]
+		for i, m := range mocks {
+			m.delay.Store(int64(i+1) * int64(10*time.Millisecond))
+			m.figures = func(epoch uint64) *pb.Books {
+				switch {
+				case epoch != 0:
+					return &pb.Books{Epoch: epoch, Settled: true, Stamp: stamps[epoch]}
+				case i == 0:
+					return &pb.Books{Epoch: 3, Stamp: began + time.Hour.Milliseconds()}
+				}
+				return &pb.Books{Epoch: 3, Stamp: stamps[2]}
+			}
+		}
+		var items []proof.Item
+		for page, err := range c.FeedFromNow(t.Context(), 2) {
+			items = append(items, must[[]proof.Item](t)(page, err)...)
+		}
+		if len(items) != 1 || !proto.Equal(items[0].GetBooks(), settled) {
+			t.Errorf("the feed has %v, and not just the books of epoch 2", items)
+		}
+	})
+}

@@ -40,6 +40,7 @@ type mock struct {
 	assayv1connect.UnimplementedOperatorServiceHandler
 	assayv1connect.UnimplementedProofServiceHandler
 	feed        serveFeed
+	figures     func(epoch uint64) *pb.Books
 	weights     mockWeights
 	id          uint64
 	signer      protocol.Signer
