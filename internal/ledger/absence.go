@@ -1,69 +1,18 @@
 package ledger
 
 import (
-	"fmt"
-
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
+// A goodbye ends a host's weight at the settlement.
 // A lease or a pause excuses a host from claiming: it stays known, and comes back at full pay.
 // Neither forbids anything, or keeps any voting weight. journal/leases.md has the reasons.
 
 // A pace is usual if it falls short of the weight by at most this part.
 const usualPaceDivisor = 10
-
-func checkLeases(leases []*pb.Lease) error {
-	if len(leases) > protocol.MaxLeases {
-		return pb.Refuse(pb.Reason_REASON_LIMIT, "an order holds at most %d leases, not %d; split it", protocol.MaxLeases, len(leases))
-	}
-	for _, lease := range leases {
-		if lease.GetEpochs() > protocol.MaxLeaseEpochs {
-			return malformed("a lease is for at most %d epochs, not %d", protocol.MaxLeaseEpochs, lease.GetEpochs())
-		}
-		if err := checkKey(lease.GetHost()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// leaseSubjects returns the cutoffs by which an old order cannot undo a host's later lease.
-func leaseSubjects(o *pb.Order) (subjects []string) {
-	for _, lease := range o.GetLeases() {
-		subjects = append(subjects, fmt.Sprintf("lease %x", lease.GetHost()))
-	}
-	return subjects
-}
-
-func (s *state) needLeasedAccounts(o *pb.Order) error {
-	for _, lease := range o.GetLeases() {
-		if s.bank.of(lease.GetHost()) == nil {
-			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "key %x has no account, so it cannot be leased", lease.GetHost())
-		}
-	}
-	return nil
-}
-
-func (l *Ledger) lease(o *pb.Order) {
-	notify := l.leaseNotifier(o.GetId())
-	for _, lease := range o.GetLeases() {
-		until := protocol.FirstNotBegun(l.summary) + lease.GetEpochs() - 1
-		host := l.bank.of(lease.GetHost())
-		l.remember(host)
-		host.changeAbsence(func(a *pb.Absence) {
-			if lease.GetEpochs() > 0 || until < a.GetLeasedUntil() {
-				a.LeasedUntil = until
-				notify(host, until)
-			}
-		})
-	}
-}
-
-func (a *account) changeAbsence(edit func(*pb.Absence)) {
-	a.change(func(h *holding) { h.absence = protocol.EditAbsence(h.absence, edit) })
-}
 
 func checkPause(g *pb.Goodbye) error {
 	if until := g.GetPauseUntil(); until != 0 && (until < g.GetEpoch() || until-g.GetEpoch() >= protocol.MaxPauseEpochs) {
@@ -73,8 +22,8 @@ func checkPause(g *pb.Goodbye) error {
 }
 
 // planPause takes a goodbye that is only for some epochs, once its epoch and signer are checked.
-func (s *state) planPause(a *account, until uint64) (change, error) {
-	switch was := a.read().absence; {
+func (s *state) planPause(a *bank.Account, until uint64) (change, error) {
+	switch was := a.Read().Absence; {
 	case until == was.GetPausedUntil():
 		return nil, nil
 	case a == nil || !s.known(a):
@@ -85,20 +34,20 @@ func (s *state) planPause(a *account, until uint64) (change, error) {
 	}
 	next := protocol.NextPause(s.number(), until)
 	return func(*Ledger) {
-		a.changeAbsence(func(to *pb.Absence) { to.PausedUntil, to.NextPause = until, next })
+		a.ChangeAbsence(func(to *pb.Absence) { to.PausedUntil, to.NextPause = until, next })
 	}, nil
 }
 
 // settleAbsence takes an account's absence into the next epoch, once it has been paid.
-func (s *state) settleAbsence(of *account, next *pb.Account, class *classSettlement) {
+func (s *state) settleAbsence(of *bank.Account, next *pb.Account, class *classSettlement) {
 	if next.GetAbsence() == nil {
 		return
 	}
 	// A key with neither weight nor claim has no payout.
-	now, p := s.number(), &pb.Payout{Left: of.read().leaving, Banned: s.bannedNext(of)}
+	now, p := s.number(), &pb.Payout{Left: of.Read().Leaving, Banned: s.bankView().BannedNext(of)}
 	class.excuse(p, of)
-	if of.position != absent {
-		p = s.payouts[of.position]
+	if of.Position != bank.Absent {
+		p = s.payouts[of.Position]
 	}
 	if p.GetExcused() && next.GetWeightedEpoch() <= now && protocol.Known(next.GetWeightedEpoch(), now) {
 		next.WeightedEpoch++
@@ -142,17 +91,45 @@ func nextExcusedWeight(p *pb.Payout, end court.End) uint64 {
 }
 
 // excuse notes an account's absence in its payout, which has its pace.
-func (s *classSettlement) excuse(p *pb.Payout, a *account) {
-	h := a.holding.Load()
-	p.Excused = stays(p) && protocol.Excused(h.absence, s.epoch.number())
+func (s *classSettlement) excuse(p *pb.Payout, a *bank.Account) {
+	h := a.Held()
+	p.Excused = stays(p) && protocol.Excused(h.Absence, s.epoch.number())
 	switch {
-	case h.absence.GetAwaitedUntil() > 0 && a.classWith(h) != a.class && !s.params().GetTrial():
+	case h.Absence.GetAwaitedUntil() > 0 && a.ClassWith(h) != a.Class && !s.params().GetTrial():
 		p.ExcusedWeight = p.GetPace() // the list that went live did not say which class it would join
-	case h.absence.GetExcusedWeight() == 0:
-	case a.classWith(h) != a.class: // it is worth nothing in another class
-	case p.GetPace() > 0 && (s.unscaled || h.absence.GetUnscaled()):
+	case h.Absence.GetExcusedWeight() == 0:
+	case a.ClassWith(h) != a.Class: // it is worth nothing in another class
+	case p.GetPace() > 0 && (s.unscaled || h.Absence.GetUnscaled()):
 		p.ExcusedWeight = p.GetPace()
 	default:
-		p.ExcusedWeight = s.convert(h.absence.GetExcusedWeight())
+		p.ExcusedWeight = s.convert(h.Absence.GetExcusedWeight())
 	}
+}
+
+// planGoodbye notes that a key leaves at settlement. A key with no weight, claim
+// or allowance has nothing to leave, and so cannot use goodbyes to fill the log.
+func (s *state) planGoodbye(g *pb.Goodbye) (change, error) {
+	if err := s.needEpoch(g.GetEpoch()); err != nil {
+		return nil, err
+	}
+	a := s.bank.Of(g.GetHost())
+	if err := a.CheckSigner(g.GetSigner()); err != nil {
+		return nil, err
+	}
+	if g.GetPauseUntil() != 0 {
+		return s.planPause(a, g.GetPauseUntil())
+	}
+	h := a.Read()
+	if g.GetMoves() {
+		if err := s.checkDestination(g.GetTo()); err != nil || a == nil || a.ClassWith(&h) == g.GetTo() {
+			return nil, err
+		}
+	}
+	endsAllowance := (h.Moving || h.FundedIn > 0 && g.GetFundedIn() == h.FundedIn) && !g.GetMoves() && s.hasRules6()
+	if a == nil || a.Weight == 0 && h.Score == 0 && a.Allowance() == 0 || h.Leaving && !endsAllowance {
+		return nil, nil
+	}
+	return func(*Ledger) {
+		a.Change(func(h *bank.Holding) { h.Leaving, h.Moving, h.FundedIn = true, g.GetMoves(), 0 })
+	}, nil
 }

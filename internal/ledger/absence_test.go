@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -66,7 +67,7 @@ func TestAHostWithOnlyExcusedWeightIsListed(t *testing.T) {
 		settleScores(t, n, 0, 0, steady)
 	}
 	var excused []bool
-	for a := range n.Open().Validators(ledger.Range{}) {
+	for a := range n.Open().Validators(bank.Range{}) {
 		excused = append(excused, a.GetWeight() == 0)
 	}
 	if len(excused) != 2 || excused[0] == excused[1] {

@@ -13,8 +13,6 @@ import (
 // The rules rise by one version at a settlement, if the operator has ordered it and enough keepers know the next ones.
 // Until then every release from version 5 on keeps the same record. journal/rolling-upgrades.md has the reasons.
 
-const rulesSubject = "rules"
-
 // Rules returns the version of the rules in force. That is 5 while an epoch of earlier ones is being closed.
 func (v *View) Rules() uint32 { return v.rules() }
 
@@ -120,8 +118,8 @@ func (s *state) chooseRules(next *pb.Checkpoint) {
 func (l *Ledger) countReadyWeight() {
 	ready := map[string]uint64{}
 	for _, position := range l.snapshot.claimants {
-		if m := l.snapshot.members[position]; m.holding.Load().knowsNextRules {
-			ready[m.class] += m.weight
+		if m := l.snapshot.members[position]; m.Held().KnowsNextRules {
+			ready[m.Class] += m.Weight
 		}
 	}
 	l.summary.ReadyWeight = ready[protocol.MainClass]

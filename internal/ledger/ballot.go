@@ -3,24 +3,25 @@ package ledger
 import (
 	"slices"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // validator returns the account of a key that holds a row of the weight table.
-func (s *state) validator(key []byte) (*account, error) {
-	if err := checkKey(key); err != nil {
+func (s *state) validator(key []byte) (*bank.Account, error) {
+	if err := bank.CheckKey(key); err != nil {
 		return nil, err
 	}
-	a := s.bank.of(key)
-	if a == nil || a.row == absent {
+	a := s.bank.Of(key)
+	if a == nil || a.Row == bank.Absent {
 		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this key has no weight in epoch %d, so it sits on no committee", s.number())
 	}
 	return a, nil
 }
 
 // casterOf checks a ballot's form, seal and signer, and returns its validator's account.
-func (s *state) casterOf(posted *pb.Ballot) (*account, error) {
+func (s *state) casterOf(posted *pb.Ballot) (*bank.Account, error) {
 	if err := checkBallotShape(posted); err != nil {
 		return nil, err
 	}
@@ -31,7 +32,7 @@ func (s *state) casterOf(posted *pb.Ballot) (*account, error) {
 	if err != nil {
 		return nil, err
 	}
-	return validator, validator.checkSigner(posted.GetSigner())
+	return validator, validator.CheckSigner(posted.GetSigner())
 }
 
 func (s *state) readBallot(posted *pb.Ballot) (found, error) {
@@ -39,7 +40,7 @@ func (s *state) readBallot(posted *pb.Ballot) (found, error) {
 	if err != nil {
 		return found{}, err
 	}
-	b, err := s.courtView().ReadBallot(posted, validator.row)
+	b, err := s.courtView().ReadBallot(posted, validator.Row)
 	return found{ballot: b, validator: validator}, err
 }
 
@@ -48,7 +49,7 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 	if err != nil {
 		return Result{Err: err}
 	}
-	return resultOf(v.courtView().PreviewBallot(posted, validator.row))
+	return resultOf(v.courtView().PreviewBallot(posted, validator.Row))
 }
 
 func resultOf(a court.Answer) Result {
@@ -61,7 +62,7 @@ func (l *Ledger) runBallots(r *Reading, at []int, results []Result) {
 	for _, i := range at {
 		read := l.foundIn(r, i)
 		// A ballot that was read ahead may be by a key that has been replaced since.
-		if read.ballot == nil || l.rekeyed && read.validator.checkSigner(read.ballot.GetSigner()) != nil {
+		if read.ballot == nil || l.bank.Rekeyed && read.validator.CheckSigner(read.ballot.GetSigner()) != nil {
 			read, results[i].Err = l.readBallot(r.GetBatch().GetCommands()[i].GetBallot())
 		}
 		if read.ballot != nil {
@@ -94,7 +95,7 @@ func (v *View) PreviewAt(keeper uint64, cmd *pb.Command) Result {
 	if !v.hasRules6() || !slices.Contains(result.Receipt.GetFates(), pb.Fate_FATE_LATE) || !v.mayHaveHeld(keeper) {
 		return result
 	}
-	if validator, err := v.casterOf(cmd.GetBallot()); err == nil && v.courtView().WouldHoldCopy(cmd.GetBallot(), validator.row) {
+	if validator, err := v.casterOf(cmd.GetBallot()); err == nil && v.courtView().WouldHoldCopy(cmd.GetBallot(), validator.Row) {
 		return Result{Changes: true}
 	}
 	return result

@@ -8,10 +8,10 @@ import (
 // The open epoch is dropped: its claims are refunded, and it pays, burns and weighs nothing. Earlier must be nil.
 func (l *Ledger) Books() *pb.Checkpoint {
 	var accounts []*pb.Account
-	for _, a := range l.bank.sorted() {
-		h := a.read()
-		h.refund()
-		accounts = append(accounts, a.message(h))
+	for _, a := range l.bank.Sorted() {
+		h := a.Read()
+		h.Refund()
+		accounts = append(accounts, a.Message(h))
 	}
 	books := l.checkpoint(accounts, l.tableOrigin)
 	books.Version, books.Epoch = l.rules(), l.number()

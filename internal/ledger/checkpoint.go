@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -20,10 +21,10 @@ import (
 func Genesis(params *pb.Params, roster *pb.Roster, accounts []*pb.Account, holdEpoch uint64, classes ...*pb.Class) (*pb.Checkpoint, error) {
 	c := &pb.Checkpoint{Version: protocol.Version, Epoch: 1, Params: params, Roster: roster, HoldEpoch: holdEpoch, Totals: new(pb.Totals)}
 	c.Classes = withTimetable(classes, params)
-	for _, from := range WithBansInForce(accounts) {
-		room := maxSupply - c.Totals.Credited
+	for _, from := range bank.WithBansInForce(accounts) {
+		room := bank.MaxSupply - c.Totals.Credited
 		if from.GetBalance() > room || from.GetUnpaid() > room-from.GetBalance() || from.GetBond() > room-from.GetBalance()-from.GetUnpaid() {
-			return nil, malformed("the balances add up to more than %d", uint64(maxSupply))
+			return nil, malformed("the balances add up to more than %d", uint64(bank.MaxSupply))
 		}
 		a := proto.CloneOf(from)
 		a.Balance, a.Bond, a.Staked, a.Unpaid, a.WeightedEpoch = from.GetBalance()+from.GetBond()+from.GetUnpaid(), 0, 0, 0, 0
@@ -57,17 +58,16 @@ func (l *Ledger) checkpoint(accounts []*pb.Account, origin func(class string) *p
 	for _, a := range accounts {
 		l.fitNextClasses(a)
 	}
-	next := l.number() + 1
-	return &pb.Checkpoint{
-		Epoch: next, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
+	next := &pb.Checkpoint{
+		Epoch: l.number() + 1, Index: l.index, Stamp: l.now, PreviousHash: l.beforeHash,
 		Params: l.nextParams, Roster: l.roster, HoldEpoch: l.summary.GetHoldEpoch(), DueAt: l.summary.GetDueAt() + l.windows.periodMs,
-		Accounts: accounts, Totals: l.totals.message(), TableOrigin: origin(protocol.MainClass), Module: l.nextModule, PaymentsKey: l.paymentsKey,
+		Accounts: accounts, TableOrigin: origin(protocol.MainClass), Module: l.nextModule,
 		FactCount: l.nextFact(), FactsHash: l.factsHash(), NextRoster: l.nextRoster, Dealing: l.dealing, NextDealing: l.nextDealing,
 		Backups: l.backups.selfListed, BackupsClosed: l.backups.closed, ListedBackups: l.backups.listed, BackupWords: l.backups.words,
-		Orders: l.orders, Cutoffs: l.lastingCutoffs(next), Usage: l.usage, FormerGrants: l.lastingFormerGrants(),
-		Shadow: l.shadow,
-		Grants: l.grants, Recovery: l.recovery, PayoutDelayMs: l.payoutDelayMs, AddressKeys: l.addressKeys, Classes: withOrigins(l.nextClasses, origin),
+		Shadow: l.shadow, Classes: withOrigins(l.nextClasses, origin),
 	}
+	l.bankWriter().Store(next)
+	return next
 }
 
 // checkCheckpoint refuses a checkpoint that the rules cannot run from.
@@ -86,36 +86,7 @@ func checkCheckpoint(c *pb.Checkpoint) error {
 	if err := protocol.CheckKeepers(c.GetRoster().GetKeepers()); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkNextRoster(c), checkReadyKeepers(c), checkClasses(c), checkGrantList(c.GetGrants()), checkRecovery(c.GetRecovery())); err != nil {
-		return err
-	}
-	if err := cmp.Or(checkAddressKeys(c.GetAddressKeys()), checkAccounts(c.GetAccounts()), checkShadow(c)); err != nil {
-		return err
-	}
-	return checkTies(c.GetAccounts())
-}
-
-func checkAccounts(accounts []*pb.Account) error {
-	names := make(map[string]bool, len(accounts))
-	var last []byte
-	for _, a := range accounts {
-		if err := checkIdentity(a.GetKey(), a.GetName()); err != nil {
-			return err
-		}
-		if err := checkPayee(a); err != nil {
-			return err
-		}
-		switch {
-		case bytes.Compare(last, a.GetKey()) >= 0:
-			return malformed("key %x is repeated or out of order", a.GetKey())
-		case a.GetName() != "" && names[a.GetName()]:
-			return malformed("the name %q is used twice", a.GetName())
-		case a.GetStaked() != 0:
-			return malformed("key %x has a stake between epochs", a.GetKey())
-		}
-		last, names[a.GetName()] = a.GetKey(), true
-	}
-	return nil
+	return cmp.Or(checkNextRoster(c), checkReadyKeepers(c), checkClasses(c), bank.CheckCheckpoint(c), checkShadow(c))
 }
 
 func weightTable(c *pb.Checkpoint) (*committee.Table, error) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -26,14 +27,14 @@ func (l *Ledger) openClasses() {
 	}
 }
 
-// checkClass refuses a claim in a class, if the key has weight or a claim in another. The account may be nil.
-func (a *account) checkClass(h *holding, class string) error {
+// checkClassOf refuses a claim in a class, if the key has weight or a claim in another. The account may be nil.
+func checkClassOf(a *bank.Account, h *bank.Holding, class string) error {
 	switch {
-	case a == nil || a.classWith(h) == class:
-	case h.score > 0:
-		return pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed in class %s", protocol.ClassName(h.class))
-	case a.weight > 0:
-		return pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has weight in class %s, and must say goodbye to that first", protocol.ClassName(a.class))
+	case a == nil || a.ClassWith(h) == class:
+	case h.Score > 0:
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed in class %s", protocol.ClassName(h.Class))
+	case a.Weight > 0:
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has weight in class %s, and must say goodbye to that first", protocol.ClassName(a.Class))
 	}
 	return nil
 }
@@ -101,7 +102,7 @@ func (l *Ledger) weighClasses() map[string]*classSettlement {
 		classes[name] = l.newClassSettlement(name)
 	}
 	for i, m := range l.snapshot.members {
-		class := classes[m.classWith(m.holding.Load())]
+		class := classes[m.ClassWith(m.Held())]
 		class.members, class.payouts = append(class.members, m), append(class.payouts, l.payouts[i])
 	}
 	for _, class := range classes {

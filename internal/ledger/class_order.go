@@ -34,14 +34,6 @@ func (s *state) nextParamsOf(class string) *pb.Params {
 	return protocol.FindClass(s.nextClasses, class).GetParams()
 }
 
-// mainParams returns the settings that an order has for the main class, if any.
-func mainParams(o *pb.Order) *pb.Params {
-	if o.GetClass() != protocol.MainClass {
-		return nil
-	}
-	return o.GetParams()
-}
-
 func checkOrderedClass(o *pb.Order) error {
 	switch {
 	case o.GetClass() == protocol.MainClass && (o.GetRetireClass() || o.GetParams().GetTrial()):

@@ -188,16 +188,13 @@ func (s *state) spoilsWork(outage span) bool {
 // NextTick returns the record time at which the log needs an entry of any kind, if it needs one.
 func (v *View) NextTick() (stamp int64, wanted bool) {
 	stamp, wanted = v.nextTickOfEpoch()
-	for _, at := range []int64{v.pulseAt, v.barsEndAt} {
+	for _, at := range v.bank.NextTicks() {
 		if at != 0 && (!wanted || at < stamp) {
 			stamp, wanted = at, true
 		}
 	}
 	return stamp, wanted
 }
-
-// hasCome reports whether record time has reached a time. 0 stands for never.
-func (s *state) hasCome(at int64) bool { return at != 0 && s.now >= at }
 
 func (v *View) nextTickOfEpoch() (stamp int64, wanted bool) {
 	if v.upgrading {

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/vote"
@@ -50,13 +51,13 @@ func (v *View) Briefs(r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
 		return nil, malformed("epoch %d has %d claims, so none has index %d", v.number(), len(v.snapshot.claims), r.GetClaims()[i])
 	}
 	if len(r.GetValidator()) == 0 || !v.court.HasRound(r.GetRound()) {
-		return v.courtView().Briefs(r, absent), nil
+		return v.courtView().Briefs(r, bank.Absent), nil
 	}
 	validator, err := v.validator(r.GetValidator())
 	if err != nil {
 		return nil, err
 	}
-	return v.courtView().Briefs(r, validator.row), nil
+	return v.courtView().Briefs(r, validator.Row), nil
 }
 
 // Progress says which claims are opened, which have a verdict, and which are before their second committee.

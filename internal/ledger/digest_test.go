@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -18,7 +19,7 @@ func TestAnOrdersSummaryIsSmallAndLeavesTheOrderAlone(t *testing.T) {
 		Transfers: slices.Repeat([]*pb.Transfer{{Credit: 3, Debit: 2}}, 100), Leases: slices.Repeat([]*pb.Lease{{}}, 100),
 	}
 	original := proto.CloneOf(order)
-	got := ledger.Summarize(order, &pb.PastOrder{Id: "large", Epoch: 4, Short: []uint32{7}}, 5)
+	got := bank.Summarize(order, &pb.PastOrder{Id: "large", Epoch: 4, Short: []uint32{7}}, 5)
 	want := &pb.OrderSummary{
 		Epoch: 4, Stamp: 5, Transfers: 99, LeftOut: 1, Credited: 297, Debited: 198, LongLists: []string{"leases"},
 		Order: &pb.Order{Id: "large", Params: &pb.Params{Fee: 9}, Freeze: [][]byte{{1}}},
@@ -55,7 +56,7 @@ func TestAViewsAccountsAddUpToItsBooksWhateverOrdersFollow(t *testing.T) {
 		views = append(views, n.Open())
 		for orders, v := range views {
 			var held uint64
-			accounts := slices.Collect(v.AllAccounts(ledger.Range{}))
+			accounts := slices.Collect(v.AllAccounts(bank.Range{}))
 			for _, a := range accounts {
 				held += protocol.Total(a)
 			}

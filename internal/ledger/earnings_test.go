@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -21,7 +21,7 @@ func claimAndSettle(n *ledgertest.Net, h *ledgertest.Host, done uint64) int64 {
 }
 
 func listedEarnings(n *ledgertest.Net) (sum int64) {
-	for a := range n.Open().Earners(ledger.Range{}) {
+	for a := range n.Open().Earners(bank.Range{}) {
 		sum += int64(protocol.Payable(a))
 	}
 	return sum
@@ -136,9 +136,9 @@ func TestEarningsOfAnAccountOpenedInTheEpochAreListedInOrder(t *testing.T) {
 	before := n.Open().Index()
 	accept(t, n.Order(order))
 	equal(t, "the earnings", listedEarnings(n), 6*7)
-	all := slices.Collect(n.Open().Earners(ledger.Range{}))
+	all := slices.Collect(n.Open().Earners(bank.Range{}))
 	for i, a := range all {
-		equal(t, "the earners from a key on", len(slices.Collect(n.Open().Earners(ledger.Range{From: protocol.Key(a.GetKey())}))), len(all)-i)
+		equal(t, "the earners from a key on", len(slices.Collect(n.Open().Earners(bank.Range{From: protocol.Key(a.GetKey())}))), len(all)-i)
 	}
-	equal(t, "the earners before the order", len(slices.Collect(n.Open().ListedAt(before).Earners(ledger.Range{}))), 0)
+	equal(t, "the earners before the order", len(slices.Collect(n.Open().ListedAt(before).Earners(bank.Range{}))), 0)
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -23,7 +24,7 @@ func lookUps(v *ledger.View, hosts []*ledgertest.Host) (all []proto.Message) {
 	for _, order := range v.Orders() {
 		all = append(all, order)
 	}
-	for _, a := range slices.AppendSeq(slices.Collect(v.AllAccounts(ledger.Range{})), v.Earners(ledger.Range{})) {
+	for _, a := range slices.AppendSeq(slices.Collect(v.AllAccounts(bank.Range{})), v.Earners(bank.Range{})) {
 		all = append(all, a)
 	}
 	for _, h := range hosts {
@@ -49,10 +50,10 @@ func TestAnExactViewShowsNoLaterEntry(t *testing.T) {
 		var checks []func()
 		for i, entry := range c.entries {
 			v, then := l.View(), lookUps(l.View(), c.Hosts)
-			listed := slices.Collect(v.AllAccounts(ledger.Range{}))
+			listed := slices.Collect(v.AllAccounts(bank.Range{}))
 			checks = append(checks, func() {
 				now, isSame := l.View(), func(a, b *pb.Account) bool { return proto.Equal(a, b) }
-				if now.Number() == v.Number() && !slices.EqualFunc(slices.Collect(now.ListedAt(v.Index()).AllAccounts(ledger.Range{})), listed, isSame) {
+				if now.Number() == v.Number() && !slices.EqualFunc(slices.Collect(now.ListedAt(v.Index()).AllAccounts(bank.Range{})), listed, isSame) {
 					t.Errorf("seed %d: a later page of entry %d's list differs", seed, v.Index())
 				}
 				if !slices.EqualFunc(lookUps(v.Exact(), c.Hosts), then, proto.Equal) {

@@ -1,9 +1,3 @@
-// Package ledger is the rules of the network as a pure state machine. Log
-// entries go in; acceptances, verdicts, resolutions and settlements come out. It
-// has no clock or I/O, so keepers, simulations and audits run the same code.
-//
-// One goroutine applies entries. All others read a [View], and never hold it up.
-// Messages that a Ledger is given or hands out must not be changed afterwards.
 package ledger
 
 import (
@@ -28,10 +22,6 @@ type Ledger struct {
 	// old runs the epochs of earlier rules. It is nil once those have ended.
 	old *rules4.Ledger
 
-	// orders lists the orders that are remembered, as they were carried out.
-	orders []*pb.PastOrder
-	// cutoffs lists those that have been set, in order. A subject's last is the one in force.
-	cutoffs []*pb.Cutoff
 	// fault is set if the entry being applied shows that the ledger cannot go on.
 	fault error
 }
@@ -154,13 +144,7 @@ func (l *Ledger) apply(entry *Reading) (Applied, error) {
 	}
 	before := l.now
 	l.advance(entry.GetStamp())
-	if l.hasCome(l.barsEndAt) {
-		l.endBars()
-	}
-	if l.hasCome(l.pulseAt) {
-		l.stretchDelays(before)
-	}
-	l.recovery = l.withNextKey(l.recovery)
+	l.bankWriter().Advance(before)
 	applied := Applied{Results: l.run(entry)}
 	l.hear(entry.GetBatch(), applied.Results)
 	l.announceCalls()
@@ -203,7 +187,7 @@ type change func(*Ledger)
 func (s *state) result(cmd *pb.Command, planned change, err error) Result {
 	r := Result{Err: err, Changes: planned != nil && err == nil, Voids: planned != nil && err != nil}
 	if o := cmd.GetOrder(); o != nil && err == nil {
-		r.Short = s.repeatedBy(o).GetShort()
+		r.Short = s.bank.RepeatedBy(o).GetShort()
 	}
 	return r
 }
@@ -241,12 +225,20 @@ func (s *state) plan(cmd *pb.Command, read found) (change, error) {
 	case *pb.Command_Goodbye:
 		return s.planGoodbye(kind.Goodbye)
 	case *pb.Command_Instruction:
-		return s.planInstruction(kind.Instruction)
+		return inBank(s.bankView().PlanInstruction(kind.Instruction))
 	case *pb.Command_Enrolment:
-		return s.planEnrolment(kind.Enrolment)
+		return inBank(s.bankView().PlanEnrolment(kind.Enrolment))
 	case *pb.Command_OwnerOrder:
-		return s.planOwnerOrder(kind.OwnerOrder)
+		return inBank(s.bankView().PlanOwnerOrder(kind.OwnerOrder))
 	default:
 		return s.planOrder(cmd.GetOrder())
+	}
+}
+
+// endEntry gives the changes so far to the last entry.
+func (l *Ledger) endEntry() {
+	l.bank.EndEntry(l.index)
+	if l.court != nil {
+		l.court.Changes().End(l.index)
 	}
 }

@@ -1,92 +1,14 @@
 package ledger
 
 import (
-	"cmp"
-	"iter"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
-
-// What an account holds changes in only three places: move, moveAtSettlement and
-// pay. The first two book a line. The lines of pay follow from its payout, so a
-// settlement makes none and an archive stores none.
-
-// move changes an account's free balance by a line's amount, and books the line.
-// The caller gives its kind and amount, and any order and other account.
-func (l *Ledger) move(a *account, line *pb.Line) {
-	if line.GetAmount() == 0 {
-		return
-	}
-	a.change(func(h *holding) {
-		h.balance += uint64(line.GetAmount())
-		h.lines = append(h.lines, l.completeLine(line, a.message(*h)))
-	})
-	l.bank.booked.add(line)
-}
-
-// moveAtSettlement is move for an account of the next checkpoint. Every payout must have been made.
-func (l *Ledger) moveAtSettlement(next *pb.Account, line *pb.Line) {
-	if line.GetAmount() == 0 {
-		return
-	}
-	if l.settlementLines == nil {
-		l.settlementLines = map[protocol.Key][]*pb.Line{}
-	}
-	next.Balance += uint64(line.GetAmount())
-	line.AtSettlement = true
-	key := protocol.Key(next.GetKey())
-	l.settlementLines[key] = append(l.settlementLines[key], l.completeLine(line, next))
-}
-
-// completeLine fills in the time, if it has none, and the account as the line leaves it.
-func (s *state) completeLine(line *pb.Line, after *pb.Account) *pb.Line {
-	line.Epoch, line.Stamp = s.number(), cmp.Or(line.GetStamp(), s.now)
-	line.Host, line.Name, line.Total = after.GetKey(), after.GetName(), protocol.Total(after)
-	return line
-}
-
-// bookOpeningFunds gives each account of a genesis its first line. The books of an upgraded epoch 1 are no genesis, as they follow an entry.
-func (l *Ledger) bookOpeningFunds() {
-	if l.number() > 1 || l.before.GetIndex() > 0 {
-		return
-	}
-	for _, a := range l.bank.all {
-		founded := a.message(a.read())
-		if held := protocol.Total(founded); held > 0 {
-			line := l.completeLine(&pb.Line{Kind: pb.LineKind_LINE_KIND_OPENING, Amount: int64(held)}, founded)
-			a.change(func(h *holding) { h.lines = []*pb.Line{line} })
-			l.bank.booked.add(line)
-		}
-	}
-}
-
-// bookTransfer credits and then debits an account, as an order says.
-func (l *Ledger) bookTransfer(a *account, t *pb.Transfer, order string) {
-	l.move(a, &pb.Line{Kind: pb.LineKind_LINE_KIND_CREDIT, Amount: int64(t.GetCredit()), Order: order})
-	l.move(a, &pb.Line{Kind: pb.LineKind_LINE_KIND_DEBIT, Amount: -int64(t.GetDebit()), Order: order})
-}
-
-func (s *state) bookedOf(a *account) []*pb.Line {
-	if a == nil {
-		return nil
-	}
-	return slices.Concat(a.read().lines, s.settlementLines[a.key])
-}
-
-// Booked yields the booked lines of a settled epoch, one account's at a time, in order of key.
-func (v *View) Booked() iter.Seq[[]*pb.Line] {
-	return func(yield func([]*pb.Line) bool) {
-		for _, a := range v.bank.all {
-			if lines := v.bookedOf(a); len(lines) > 0 && !yield(lines) {
-				return
-			}
-		}
-	}
-}
 
 // Lines returns an account's lines of this epoch so far, oldest first. Later calls return more, never others.
 func (v *View) Lines(key protocol.Key) (lines []*pb.Line) {
@@ -96,17 +18,14 @@ func (v *View) Lines(key protocol.Key) (lines []*pb.Line) {
 
 // EachLine passes on those of Lines one at a time.
 func (v *View) EachLine(key protocol.Key, take func(*pb.Line)) {
-	v.bank.transferring.RLock()
-	a := v.bank.of(key[:])
-	booked := v.then(a).read().lines
-	v.bank.transferring.RUnlock()
+	a, booked, atSettlement := v.bankView().BookedFor(key)
 	var settled *pb.HostRecord
-	if a != nil && v.payouts != nil && a.position != absent {
-		settled = &pb.HostRecord{Epoch: v.number(), Key: a.key[:], Name: v.Name(a.key[:]), Payout: v.payouts[a.position]}
+	if a != nil && v.payouts != nil && a.Position != bank.Absent {
+		settled = &pb.HostRecord{Epoch: v.number(), Key: a.Key[:], Name: v.Name(a.Key[:]), Payout: v.payouts[a.Position]}
 	}
 	joiner := LineJoiner{Take: take}
 	joiner.addCopies(booked)
-	joiner.addCopies(v.settlementLines[key])
+	joiner.addCopies(atSettlement)
 	joiner.End(settled, v.summary)
 }
 

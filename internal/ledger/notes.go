@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -12,19 +13,6 @@ import (
 
 // Keepers log the notes that they held at seal_at, ahead of the heartbeats that freeze the snapshot. One keeper may lie
 // about the time, so a note raises its claim only once a second has logged it too. journal/closing-notes.md has the reasons.
-
-// loggedNote is one keeper's word on a note that does not count yet.
-type loggedNote struct {
-	keeper uint64
-	note
-}
-
-// note is what two keepers must agree on. The root is part of it, or an early dummy would second a note that a faulty keeper took late.
-type note struct {
-	sealAt int64
-	score  uint64
-	root   [32]byte
-}
 
 // TakesNotes reports whether the rules in force know the Notes command.
 func (v *View) TakesNotes() bool { return v.hasRules7() }
@@ -34,8 +22,8 @@ func (v *View) WantsNote(keeper uint64, sealAt int64, claim *pb.Claim) bool {
 	if v.upgrading || checkCommitment(claim.GetHost(), claim.GetScore(), claim.GetRoot()) != nil {
 		return false
 	}
-	v.bank.transferring.RLock()
-	defer v.bank.transferring.RUnlock()
+	v.bank.RLock()
+	defer v.bank.RUnlock()
 	return v.planNote(keeper, sealAt, claim) != nil
 }
 
@@ -80,20 +68,20 @@ func (s *state) planNotes(notes *pb.Notes) (change, error) {
 
 // planNote returns nil if a keeper's word on a note changes nothing.
 func (s *state) planNote(keeper uint64, sealAt int64, claim *pb.Claim) change {
-	a := s.bank.of(claim.GetHost())
-	h := a.read()
-	if h.score == 0 || claim.GetScore() <= h.score {
+	a := s.bank.Of(claim.GetHost())
+	h := a.Read()
+	if h.Score == 0 || claim.GetScore() <= h.Score {
 		return nil
 	}
-	word := loggedNote{keeper, note{sealAt, claim.GetScore(), [32]byte(claim.GetRoot())}}
+	word := bank.LoggedNote{Keeper: keeper, Note: bank.Note{SealAt: sealAt, Score: claim.GetScore(), Root: [32]byte(claim.GetRoot())}}
 	own, holders := 0, 1
-	for _, earlier := range h.notes {
+	for _, earlier := range h.Notes {
 		switch {
 		case earlier == word:
 			return nil
-		case earlier.note == word.note && s.isKeeper(earlier.keeper):
+		case earlier.Note == word.Note && s.isKeeper(earlier.Keeper):
 			holders++
-		case earlier.keeper == keeper && earlier.sealAt == sealAt:
+		case earlier.Keeper == keeper && earlier.SealAt == sealAt:
 			own++
 		}
 	}
@@ -105,10 +93,10 @@ func (s *state) planNote(keeper uint64, sealAt int64, claim *pb.Claim) change {
 	if holders >= protocol.KeepersForANote(len(s.roster.GetKeepers())) { // guard: second-holder
 		return raise
 	}
-	isOutdated := func(earlier loggedNote) bool { return earlier.keeper == keeper && earlier.sealAt < sealAt }
-	kept := append(slices.DeleteFunc(slices.Clone(h.notes), isOutdated), word)
+	isOutdated := func(earlier bank.LoggedNote) bool { return earlier.Keeper == keeper && earlier.SealAt < sealAt }
+	kept := append(slices.DeleteFunc(slices.Clone(h.Notes), isOutdated), word)
 	return func(*Ledger) {
-		a.change(func(to *holding) { to.notes = kept })
+		a.Change(func(to *bank.Holding) { to.Notes = kept })
 	}
 }
 

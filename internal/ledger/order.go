@@ -3,66 +3,25 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"slices"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// orderExpired reports whether an order signed in one epoch is too old in another.
-func orderExpired(then, now uint64) bool { return now-then > protocol.OrderEpochs }
+// The bank decides who may give an order, and whether it is a repeat or void. This file has the parts that are not about accounts.
 
 func (s *state) planOrder(o *pb.Order) (change, error) {
-	if o.GetRecovery().GetTakeOver() {
-		return s.planTakeover(o)
+	return inBank(s.bankView().PlanOrder(o, s.checkOrder))
+}
+
+func (s *state) checkOrder(o *pb.Order) bank.Refusals {
+	return bank.Refusals{
+		Settings: cmp.Or(s.checkAgainstShadow(o), s.checkParams(o)),
+		Keepers:  cmp.Or(s.checkRoster(o.GetRoster()), s.checkUpgrade(o.GetUpgrade())),
+		Backups:  s.checkRoomForBackups(o),
+		Dealing:  s.checkDealing(o),
 	}
-	grant, err := s.authorizeOrder(o)
-	if err != nil {
-		// The key may have been replaced after it gave this order, and a refusal would say that nothing has moved.
-		if past := s.repeatedBy(o); past != nil && checkRepeat(o, past) == nil {
-			return nil, nil
-		}
-		return nil, err
-	}
-	role, sets := protocol.RoleOf(s.rules(), grant), s.subjectsSetBy(o)
-	// These come before the ID: a reader that finds the order's own transfers or cutoffs then finds its ID too.
-	short, refusal := s.checkTransfers(o, may(grant, pb.Right_RIGHT_NAME))
-	refusal = cmp.Or(s.checkParams(o), refusal, s.needLeasedAccounts(o), s.checkRoster(o.GetRoster()), s.checkUpgrade(o.GetUpgrade()))
-	refusal = cmp.Or(refusal, s.checkGuardedRoster(o), s.checkAppointment(o.GetRecovery()), s.checkFreezing(o), s.checkNextAddressKey(o.GetAddressKey()))
-	refusal = cmp.Or(refusal, s.checkGrants(o), s.checkRoomForBackups(o), s.checkLimit(grant, o, short), s.checkDealing(o), s.checkBans(o))
-	refusal = cmp.Or(s.checkAgainstShadow(o), refusal)
-	useQuota, overQuota := s.planQuota(grant, o)
-	tries := []string{idSubject(protocol.NoRole, o.GetId()), idSubject(role, o.GetId())}
-	dead := s.needLive(o, slices.Concat(tries, s.signersSubjects(grant), s.sharedQuotaSubjects(grant, o), sets, subjectsReliedOnBy(o))...)
-	disturbs := s.subjectsDisturbedBy(o)
-	settled, conflict := s.checkID(o, role)
-	switch {
-	case settled:
-		return nil, conflict
-	case dead != nil:
-		return nil, whyRefused(dead, cmp.Or(overQuota, refusal))
-	case overQuota != nil:
-		return useQuota, overQuota
-	case refusal != nil:
-		// The refusal is logged, so that the order can never be carried out.
-		return func(l *Ledger) {
-			useQuota(l)
-			l.cutOff(idSubject(role, o.GetId()))
-		}, refusal
-	}
-	done := &pb.PastOrder{Id: o.GetId(), ContentHash: protocol.OrderContentHash(o), Epoch: s.number(), Short: short, Role: role}
-	if role != protocol.NoRole {
-		done.AmountsHash = protocol.AmountsHash(o)
-	}
-	done.CouldNotDebit = s.hasRules6() && !may(grant, pb.Right_RIGHT_DEBIT)
-	return func(l *Ledger) {
-		useQuota(l)
-		l.carryOut(o, done)
-		l.spend(grant, o, short)
-		l.cutOff(sets...)
-		l.cutOff(disturbs...)
-		l.endQuotaBars(o)
-	}, nil
 }
 
 // checkParams refuses settings that were made from others than the next epoch's, or that lack their module.
@@ -79,23 +38,11 @@ func (s *state) checkParams(o *pb.Order) error {
 	return s.checkPlaces(o)
 }
 
-func (l *Ledger) carryOut(o *pb.Order, past *pb.PastOrder) {
+func (l *Ledger) carryOut(o *pb.Order) {
 	if o.GetParams() != nil || o.GetRetireClass() {
 		defer l.notifyOfSettings(o.GetId(), l.settings())
 	}
-	l.orders = append(l.orders, past)
-	l.bank.orders.add(Summarize(o, past, l.now))
-	l.indexOrder(past) // guard: remember-order
-	l.governPayouts(o)
-	l.transfer(o, past.GetShort())
-	l.lease(o)
-	l.orderBans(o)
 	l.orderBackups(o)
-	l.setGrants(o)
-	if o.GetRecovery() != nil {
-		l.recovery = l.appointed(l.recovery, o.GetRecovery())
-		l.watchDelay(l.recovery)
-	}
 	if o.GetParams() != nil { // guard: order-params
 		l.setNextParams(o)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -253,7 +254,7 @@ func TestEarningsAreRewardsLessFeesAndDebits(t *testing.T) {
 	accept(t, n.Hosts[0].Open())
 	n.Settle()
 	equal(t, "the earnings after a burn", n.AccountOf(key).GetEarnings(), 0)
-	equal(t, "the accounts with earnings", len(slices.Collect(n.Open().Earners(ledger.Range{}))), 1)
+	equal(t, "the accounts with earnings", len(slices.Collect(n.Open().Earners(bank.Range{}))), 1)
 }
 
 func TestShortRowsAreLeftOutAndStaySoInEveryRepeat(t *testing.T) {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -8,12 +9,12 @@ import (
 
 // pay carries out a member's settlement on the account that it takes into the next epoch, and fills in its payout.
 // e is the epoch as the member's class has it.
-func (l *Ledger) pay(e *pb.Epoch, a *account, next *pb.Account, p *pb.Payout) {
+func (l *Ledger) pay(e *pb.Epoch, a *bank.Account, next *pb.Account, p *pb.Payout) {
 	l.settleBonds(e.GetParams(), a, next, p)
 	if p.GetPace() > 0 && !e.GetParams().GetTrial() { // guard: trial-pays-nothing
 		rate := protocol.RateOf(e.GetParams(), e.GetPeakPace())
 		p.Earned = rate.Earned(p.GetPace())
-		p.Reward = l.totals.reward(rate.Reward(p.GetPace(), protocol.PaidWeight(p), p.GetSlotsDone(), p.GetSlotsOwed()))
+		p.Reward = l.bank.Totals.Reward(rate.Reward(p.GetPace(), protocol.PaidWeight(p), p.GetSlotsDone(), p.GetSlotsOwed()))
 		next.Balance += p.GetReward()
 		next.WeightedEpoch = l.number() + 1
 	}
@@ -21,27 +22,27 @@ func (l *Ledger) pay(e *pb.Epoch, a *account, next *pb.Account, p *pb.Payout) {
 		next.WeightedEpoch = l.number() + 1
 	}
 	if next.GetWeightedEpoch() <= l.number() {
-		next.Class = a.class
+		next.Class = a.Class
 	}
 	if p.GetWrongVotes() > 0 && l.hasRules7() {
 		next.MisledEpoch = l.number()
 	}
 	next.Weight = p.GetNextWeight()
-	l.settleEarnings(a, next, p)
-	if p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetLeft() && !a.read().keepsAllowance() {
+	a.SettleEarnings(next, p)
+	if p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || p.GetLeft() && !a.Read().KeepsAllowance() {
 		next.Allowance = 0
 	}
 	p.Balance, p.Bond = next.GetBalance(), next.GetBond() // guard: payout
 }
 
 // settleBonds takes the fee, burns what an offence costs, and frees all that the next weight does not need.
-func (l *Ledger) settleBonds(params *pb.Params, a *account, next *pb.Account, p *pb.Payout) {
+func (l *Ledger) settleBonds(params *pb.Params, a *bank.Account, next *pb.Account, p *pb.Payout) {
 	var claimBond uint64
-	if a.claim != absent {
-		claimBond = l.claimBond(a.holding.Load())
+	if a.Claim != bank.Absent {
+		claimBond = l.claimBond(a.Held())
 		p.Fee = feeOf(params, l.endOf(a), next.GetStaked()-claimBond) // guard: fee
 	}
-	weightBond := a.bond
+	weightBond := a.Bond
 	switch p.GetOffence() {
 	case pb.Offence_OFFENCE_BAD_CLAIM:
 		p.Burnt = claimBond
@@ -56,10 +57,10 @@ func (l *Ledger) settleBonds(params *pb.Params, a *account, next *pb.Account, p 
 		}
 		locked = min(weightBond, protocol.Bond(params, p.GetNextWeight()))
 	}
-	next.Balance += next.GetStaked() + a.bond - p.GetFee() - p.GetBurnt() - locked
+	next.Balance += next.GetStaked() + a.Bond - p.GetFee() - p.GetBurnt() - locked
 	next.Bond, next.Staked = locked, 0
-	l.totals.Fees.Add(p.GetFee())
-	l.totals.Burnt.Add(p.GetBurnt())
+	l.bank.Totals.Fees.Add(p.GetFee())
+	l.bank.Totals.Burnt.Add(p.GetBurnt())
 }
 
 // feeOf returns a sealed claim's fee, given what was staked for it beside its bond.

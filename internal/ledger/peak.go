@@ -10,8 +10,6 @@ import (
 
 // Each class keeps the highest total weight that it has had. protocol/peak.go says what for.
 
-func peakSubject(class string) string { return "peak " + protocol.ClassName(class) }
-
 func checkPeakReset(o *pb.Order) error {
 	if o.GetResetPeak() == protocol.MainClass {
 		return nil

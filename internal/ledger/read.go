@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/support/parallel"
 	"kestrelgrid.example/assay/internal/support/prefetch"
@@ -31,7 +32,7 @@ type found struct {
 	ballot  *court.Ballot
 	opening *court.Opening
 	// These are the accounts of a ballot's validator, and of an opening's host.
-	validator, opener *account
+	validator, opener *bank.Account
 }
 
 // Read prepares an entry for ApplyRead. Which View reads it has no effect on the outcome, but a later one leaves less to do.
@@ -72,9 +73,9 @@ func (v *View) listNeeds(r *Reading) {
 			v.court.ListBallot(&r.needs, f.ballot)
 		case f.opening != nil:
 			v.court.ListOpening(&r.needs, f.opening)
-			prefetch.Add(&r.needs, &f.opener.ties)
+			f.opener.ListSigner(&r.needs)
 			prefetch.Add(&r.needs, &cmd.GetOpening().Signer)
-			r.claims = append(r.claims, uint32(f.opener.claim))
+			r.claims = append(r.claims, uint32(f.opener.Claim))
 		case ruling != nil && int(ruling.GetClaim()) < len(v.snapshot.claims):
 			prefetch.Add(&r.needs, ruling)
 			prefetch.Add(&r.needs, &ruling.Clean)
@@ -90,7 +91,7 @@ func (v *View) readCommand(cmd *pb.Command) (f found) {
 	case *pb.Command_Opening:
 		f.opener, _ = v.openerOf(kind.Opening)
 		if f.opener != nil {
-			f.opening = v.courtView().ReadOpening(uint32(f.opener.claim), kind.Opening.GetOutputs())
+			f.opening = v.courtView().ReadOpening(uint32(f.opener.Claim), kind.Opening.GetOutputs())
 		}
 	case *pb.Command_Ballot:
 		f, _ = v.readBallot(kind.Ballot)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -18,7 +19,7 @@ func TestAListingShowsNoPartOfAnOrderAndHoldsNoneUp(t *testing.T) {
 		order.Transfers = append(order.Transfers, &pb.Transfer{Host: h.Public(), Credit: 7})
 	}
 	var credits []uint64
-	for account := range n.Open().Validators(ledger.Range{}) {
+	for account := range n.Open().Validators(bank.Range{}) {
 		if credits = append(credits, account.GetBalance()-before); len(credits) > 1 {
 			continue
 		}

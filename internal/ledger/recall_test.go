@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/legacy/recall"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -55,7 +56,7 @@ func TestAnUpgradeGivesTheEarningsThatRules4WouldHaveKept(t *testing.T) {
 		kept := n.Open().Stopped().Books.GetAccounts()
 		n.Upgrade(forgotten)
 		got, want := map[string]uint64{}, map[string]uint64{}
-		for a := range n.Open().Earners(ledger.Range{}) {
+		for a := range n.Open().Earners(bank.Range{}) {
 			got[hex.EncodeToString(a.GetKey())] = a.GetEarnings()
 		}
 		text, err := os.ReadFile(strings.TrimSuffix(path, ".gz") + ".json")

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/court"
-	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -98,17 +98,17 @@ func (v *View) Hosts() int { return len(v.members()) }
 
 // Find is part of Record.
 func (v *View) Find(host string) (position int, ok bool) {
-	a := v.bank.find(host)
-	if a == nil || v.court == nil || a.position == absent {
+	a := v.bank.Find(host)
+	if a == nil || v.court == nil || a.Position == bank.Absent {
 		return 0, false
 	}
 	_, isKey := protocol.ParseKey(host)
-	return int(a.position), isKey || v.snapshot.members[a.position].name == host
+	return int(a.Position), isKey || v.snapshot.members[a.Position].name == host
 }
 
 // Seek is part of Record.
 func (v *View) Seek(key []byte) int {
-	position, _ := slices.BinarySearchFunc(v.members(), key, func(m member, key []byte) int { return bytes.Compare(m.key[:], key) })
+	position, _ := slices.BinarySearchFunc(v.members(), key, func(m member, key []byte) int { return bytes.Compare(m.Key[:], key) })
 	return position
 }
 
@@ -121,15 +121,15 @@ func (v *View) Claimant(claim uint32) (position int, ok bool) {
 }
 
 // Key is part of Record.
-func (v *View) Key(position int) []byte { return v.snapshot.members[position].key[:] }
+func (v *View) Key(position int) []byte { return v.snapshot.members[position].Key[:] }
 
 // Name is part of Record.
 func (v *View) Name(key []byte) string {
-	if checkKey(key) != nil || v.court == nil {
+	if bank.CheckKey(key) != nil || v.court == nil {
 		return ""
 	}
-	if a := v.bank.of(key); a != nil && a.position != absent {
-		return v.snapshot.members[a.position].name
+	if a := v.bank.Of(key); a != nil && a.Position != bank.Absent {
+		return v.snapshot.members[a.Position].name
 	}
 	return ""
 }
@@ -137,27 +137,27 @@ func (v *View) Name(key []byte) string {
 // Host is part of Record.
 func (v *View) Host(position int) *pb.HostRecord {
 	m := v.snapshot.members[position]
-	record := &pb.HostRecord{Epoch: v.number(), Key: m.key[:], Name: m.name, Earnings: m.earnings, Seat: v.seatOf(m.account)}
-	h := undo.Load(v.pastBank, &m.holding)
-	record.Class = m.classWith(h)
+	record := &pb.HostRecord{Epoch: v.number(), Key: m.Key[:], Name: m.name, Earnings: m.earnings, Seat: v.seatOf(m.Account)}
+	h := v.bank.HoldingOf(m.Account)
+	record.Class = m.ClassWith(h)
 	if v.payouts != nil {
 		record.Payout = v.payouts[position]
 	}
-	if m.row != absent {
-		record.RefusedVotes = v.court.RefusedVotes(m.row, v.pastCourt)
+	if m.Row != bank.Absent {
+		record.RefusedVotes = v.court.RefusedVotes(m.Row, v.pastCourt)
 	}
-	if m.claim != absent {
-		c := v.courtView().ClaimRecord(uint32(m.claim), v.pastCourt)
-		c.Root, c.Bond, c.UnusedOvertimeMs = h.root[:], v.claimBond(h), v.unusedOvertime(h)
+	if m.Claim != bank.Absent {
+		c := v.courtView().ClaimRecord(uint32(m.Claim), v.pastCourt)
+		c.Root, c.Bond, c.UnusedOvertimeMs = h.Root[:], v.claimBond(h), v.unusedOvertime(h)
 		record.Claim = c
 	}
 	return record
 }
 
-func (s *state) seatOf(a *account) *pb.Seat {
-	if a == nil || a.row == absent {
+func (s *state) seatOf(a *bank.Account) *pb.Seat {
+	if a == nil || a.Row == bank.Absent {
 		return nil
 	}
-	seat := s.table.Seat(int(a.row))
+	seat := s.table.Seat(int(a.Row))
 	return &pb.Seat{Offset: seat.Offset, Weight: seat.Weight}
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/beacon"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -76,14 +77,14 @@ func (l *Ledger) orderRoster(r *pb.Roster, dealing *pb.Dealing) {
 // replaceOperator cancels a change that the old key ordered. Its generation stays used, since keepers' IDs follow from it.
 func (l *Ledger) replaceOperator(r *pb.Roster) {
 	l.roster = r
-	l.noteOperator()
+	l.bankWriter().NoteOperator()
 	if l.nextRoster != nil {
 		l.nextRoster, l.nextDealing = &pb.Roster{Generation: l.nextRoster.GetGeneration()}, nil
 	}
 }
 
 func (l *Ledger) putInForce(r *pb.Roster, dealing *pb.Dealing) {
-	l.noteKeepers(r)
+	l.bankWriter().NoteKeepers(r)
 	l.roster, l.nextRoster = r, nil
 	l.dealing, l.nextDealing = dealing, nil
 	l.readiness.keepers = listedIn(r, l.readiness.keepers)
@@ -105,7 +106,7 @@ func (s *state) planJoin(j *pb.Join) (change, error) {
 	next.Successions = s.roster.GetSuccessions()
 	return func(l *Ledger) {
 		l.putInForce(next, l.nextDealing)
-		l.cutOff(keepersSubject)
+		l.bankWriter().CutOff(bank.KeepersSubject)
 	}, nil
 }
 
@@ -121,4 +122,12 @@ func checkNextRoster(c *pb.Checkpoint) error {
 		return nil
 	}
 	return cmp.Or(protocol.CheckKeepers(next.GetKeepers()), checkShares(next, c.GetRoster()))
+}
+
+// checkSuccession refuses a roster that names a new operator's key, unless it changes nothing else.
+func (s *state) checkSuccession(r *pb.Roster) error {
+	if len(r.GetSuccessions()) != len(s.roster.GetSuccessions())+1 || !bytes.Equal(protocol.RosterHash(r), protocol.RosterHash(s.roster)) {
+		return pb.Refuse(pb.Reason_REASON_CONFLICT, "the operator's key is replaced by ordering the roster in force with one more succession")
+	}
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -57,7 +58,7 @@ func TestAListIsExactUntilItSaysThatItIsOvertaken(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
 	n := netOfAThousand(t)
-	list := func(v *ledger.View) []*pb.Account { return slices.Collect(v.AllAccounts(ledger.Range{})) }
+	list := func(v *ledger.View) []*pb.Account { return slices.Collect(v.AllAccounts(bank.Range{})) }
 	for range 2 {
 		view, orders := n.Open(), 0
 		for first := list(view); !view.Overtaken(); orders++ {

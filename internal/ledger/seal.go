@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -30,14 +31,14 @@ type snapshot struct {
 
 // member is a host that takes part in a sealed epoch, under the name that it had at the seal.
 type member struct {
-	*account
+	*bank.Account
 	name     string
 	earnings uint64
 }
 
-func (s *state) known(a *account) bool { return protocol.Known(a.weightedEpoch, s.number()) }
+func (s *state) known(a *bank.Account) bool { return protocol.Known(a.WeightedEpoch, s.number()) }
 
-func (s *state) knownIn(class string, a *account) bool { return a.class == class && s.known(a) }
+func (s *state) knownIn(class string, a *bank.Account) bool { return a.Class == class && s.known(a) }
 
 // seal freezes the snapshot. Only after this does any keeper sign for the seed.
 func (l *Ledger) seal() {
@@ -54,27 +55,27 @@ func (l *Ledger) seal() {
 }
 
 // entrants are one class's claimants, in order of key.
-type entrants struct{ known, newcomers []*account }
+type entrants struct{ known, newcomers []*bank.Account }
 
 // freeze lists the members, and each class's claims in turn: those of known hosts first, and otherwise in order of key.
 func (l *Ledger) freeze() {
 	s, classes := new(snapshot), protocol.Classes(l.summary)
 	byClass := make([]entrants, len(classes))
-	for _, a := range l.bank.sorted() {
-		h := a.holding.Load()
-		switch class := &byClass[slices.Index(classes, h.class)]; {
-		case h.score == 0 && a.weight == 0:
+	for _, a := range l.bank.Sorted() {
+		h := a.Held()
+		switch class := &byClass[slices.Index(classes, h.Class)]; {
+		case h.Score == 0 && a.Weight == 0:
 			continue
-		case h.score == 0:
-		case l.knownIn(h.class, a):
+		case h.Score == 0:
+		case l.knownIn(h.Class, a):
 			class.known = append(class.known, a)
 		default:
 			class.newcomers = append(class.newcomers, a)
 		}
-		a.position = int32(len(s.members))
-		s.members = append(s.members, member{a, h.name, h.earnings})
+		a.Position = int32(len(s.members))
+		s.members = append(s.members, member{a, h.Name, h.Earnings})
 	}
-	var claimants []*account
+	var claimants []*bank.Account
 	parts := make([]*pb.SealedClass, len(classes))
 	for i, class := range byClass {
 		claimants = append(append(claimants, class.known...), class.newcomers...)
@@ -91,16 +92,16 @@ func (l *Ledger) freeze() {
 }
 
 // listClaims gives a snapshot its claims, and returns their hash.
-func (l *Ledger) listClaims(s *snapshot, claimants []*account) []byte {
+func (l *Ledger) listClaims(s *snapshot, claimants []*bank.Account) []byte {
 	count := len(claimants)
 	list, items := make([]*pb.Claim, count), make([]pb.Claim, count)
 	s.claims, s.claimants = make([]court.Claim, count), make([]int32, count)
 	for i, a := range claimants {
-		h := a.holding.Load()
-		a.claim, s.claimants[i] = int32(i), a.position
-		s.claims[i] = court.Claim{Host: a.key, Score: h.score, Expected: a.weightedEpoch == l.number() && a.class == h.class}
+		h := a.Held()
+		a.Claim, s.claimants[i] = int32(i), a.Position
+		s.claims[i] = court.Claim{Host: a.Key, Score: h.Score, Expected: a.WeightedEpoch == l.number() && a.Class == h.Class}
 		list[i] = &items[i]
-		list[i].Host, list[i].Score, list[i].Root, list[i].Class = a.key[:], h.score, h.root[:], h.class
+		list[i].Host, list[i].Score, list[i].Root, list[i].Class = a.Key[:], h.Score, h.Root[:], h.Class
 	}
 	return protocol.ClaimsHash(list)
 }
@@ -133,7 +134,7 @@ func (s *state) minScoreOfTable(class string) uint64 {
 
 // bidder is a claim in the contest for places.
 type bidder struct {
-	*account
+	*bank.Account
 	score uint64
 	// rank is its weight, with any that a lease or a pause has excused.
 	rank uint64
@@ -149,14 +150,14 @@ func byScore(a, b bidder) int {
 // weight: a score is still unproven, so fakes could push weight out of the table.
 func (l *Ledger) displace(class string, places int) {
 	var known, rest []bidder
-	for _, a := range l.bank.all {
-		h := a.holding.Load()
-		if h.score == 0 || h.class != class {
+	for _, a := range l.bank.All() {
+		h := a.Held()
+		if h.Score == 0 || h.Class != class {
 			continue
 		}
-		b := bidder{a, h.score, a.weight, canon.New("lot").Bytes(l.summary.GetChallenge()).SumAfter(a.key[:])}
+		b := bidder{a, h.Score, a.Weight, canon.New("lot").Bytes(l.summary.GetChallenge()).SumAfter(a.Key[:])}
 		if l.hasRules6() {
-			b.rank += h.absence.GetExcusedWeight()
+			b.rank += h.Absence.GetExcusedWeight()
 		}
 		if l.knownIn(class, a) {
 			known = append(known, b)
@@ -169,7 +170,7 @@ func (l *Ledger) displace(class string, places int) {
 	rest = append(rest, known[kept:]...)
 	slices.SortFunc(rest, byScore)
 	for _, b := range rest[min(places-kept, len(rest)):] {
-		b.change((*holding).refund)
+		b.Change((*bank.Holding).Refund)
 		l.counts().Displaced++
 	}
 }

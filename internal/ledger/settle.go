@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -23,33 +24,30 @@ func (l *Ledger) settle() (Record, error) {
 	l.judgement = l.courtView().Judgement()
 	parallel.Runs(len(members), membersAWorker, func(from, to int) {
 		for i := from; i < to; i++ {
-			l.payouts[i] = l.assess(members[i].account)
+			l.payouts[i] = l.assess(members[i].Account)
 		}
 	})
 	classes := l.weighClasses()
+	books := l.bankWriter()
 	var digest []byte
-	accounts := make([]*pb.Account, 0, len(l.bank.all))
-	for _, a := range l.bank.sorted() {
-		next := a.message(a.read())
+	accounts := make([]*pb.Account, 0, len(l.bank.All()))
+	for _, a := range l.bank.Sorted() {
+		next := a.Message(a.Read())
 		class := classes[next.GetClass()]
-		if a.position != absent {
-			class.excuse(l.payouts[a.position], a)
-			l.pay(class.summary, a, next, l.payouts[a.position])
-			digest = protocol.ChainPayout(digest, a.key[:], l.payouts[a.position])
-		} else if h := a.read(); h.leaving && !h.keepsAllowance() {
+		if a.Position != bank.Absent {
+			class.excuse(l.payouts[a.Position], a)
+			l.pay(class.summary, a, next, l.payouts[a.Position])
+			digest = protocol.ChainPayout(digest, a.Key[:], l.payouts[a.Position])
+		} else if h := a.Read(); h.Leaving && !h.KeepsAllowance() {
 			next.Allowance = 0
 		}
 		l.settleAbsence(a, next, class)
-		l.settleRecovery(next)
-		l.countWaits(next)
-		l.dropEndedTokens(next)
-		l.dropEndedBan(next)
-		l.notifyOfEndings(a, next)
+		books.CarryForward(a, next)
 		if l.keeps(next) || l.inShadow() {
 			accounts = append(accounts, next)
 		}
 	}
-	l.sweepMachines(accounts)
+	books.SweepMachines(accounts)
 	l.endShadow(accounts)
 	l.addFact(&pb.Fact{Outcome: pb.Outcome_OUTCOME_SETTLED, Digest: digest})
 	l.summary.SettledAt = l.now
@@ -74,22 +72,22 @@ func (s *state) keeps(next *pb.Account) bool {
 }
 
 // endOf returns how a member's claim has ended, or 0 if it has none.
-func (s *state) endOf(a *account) court.End {
-	if a.claim == absent {
+func (s *state) endOf(a *bank.Account) court.End {
+	if a.Claim == bank.Absent {
 		return 0
 	}
-	return s.judgement.Ends[a.claim]
+	return s.judgement.Ends[a.Claim]
 }
 
 // assess returns a member's duties, offence and pace.
-func (s *state) assess(a *account) *pb.Payout {
+func (s *state) assess(a *bank.Account) *pb.Payout {
 	var conduct court.Conduct
-	if a.row != absent {
-		conduct = s.judgement.Conduct[a.row]
+	if a.Row != bank.Absent {
+		conduct = s.judgement.Conduct[a.Row]
 	}
-	h := a.read()
-	p := &pb.Payout{Left: h.leaving, Banned: s.bannedNext(a), SlotsOwed: conduct.SlotsOwed, SlotsDone: conduct.SlotsDone, WrongVotes: conduct.WrongVotes}
-	p.Forgiven = p.GetWrongVotes() > 0 && protocol.ForgivesWrongVotes(s.summary, a.misledEpoch)
+	h := a.Read()
+	p := &pb.Payout{Left: h.Leaving, Banned: s.bankView().BannedNext(a), SlotsOwed: conduct.SlotsOwed, SlotsDone: conduct.SlotsDone, WrongVotes: conduct.WrongVotes}
+	p.Forgiven = p.GetWrongVotes() > 0 && protocol.ForgivesWrongVotes(s.summary, a.MisledEpoch)
 	if p.GetWrongVotes() > 0 && !p.GetForgiven() {
 		p.SlotsDone, p.SlotsOwed = 0, max(p.GetSlotsOwed(), 1)
 	}
@@ -97,8 +95,8 @@ func (s *state) assess(a *account) *pb.Payout {
 	switch {
 	case conduct.Backed:
 		p.Offence, p.OffenceClaim = pb.Offence_OFFENCE_BACKED_FALSE_CLAIM, conduct.BackedClaim
-	case a.claim == absent:
-	case isFalse && s.paramsOf(h.class).GetTrial():
+	case a.Claim == bank.Absent:
+	case isFalse && s.paramsOf(h.Class).GetTrial():
 	case isFalse: // guard: bad-claim
 		p.Offence = pb.Offence_OFFENCE_BAD_CLAIM
 	case isAccepted: // guard: accepted-claim

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/support/shallow"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -13,12 +14,6 @@ import (
 
 // In shadow every price is 0, so it is the operator who bounds fakes: only its orders open accounts, and only an account can claim.
 // Orders then gather a list of balances and weights, which has no effect until a settlement finds it whole.
-
-// The subjects of cutoffs. A cancellation sets the first and rows set the second, so that the parts of a list do not void each other.
-const (
-	goLiveSubject = "go live"
-	importSubject = "import"
-)
 
 var errNotAdmitted = pb.Refuse(pb.Reason_REASON_UNFUNDED, "the network is in shadow, and this key has no account; ask the operator to admit it, which takes no deposit")
 
@@ -43,17 +38,9 @@ func (s *state) priced(p *pb.Params) *pb.Params {
 }
 
 // needAdmitted takes nil for a key with no account.
-func (s *state) needAdmitted(a *account) error {
+func (s *state) needAdmitted(a *bank.Account) error {
 	if a == nil && s.inShadow() {
 		return errNotAdmitted
-	}
-	return nil
-}
-
-// refuseNewMachine keeps owners from opening accounts while that would cost them nothing. It takes nil for a key with no account.
-func (s *state) refuseNewMachine(machine *account) error {
-	if machine == nil && s.inShadow() {
-		return pb.Refuse(pb.Reason_REASON_CONFLICT, "in shadow only the operator opens accounts: have it admit this machine, and approve the adoption")
 	}
 	return nil
 }
@@ -81,7 +68,7 @@ func checkImportList(hash []byte, length uint32, rows []*pb.ImportRow) error {
 	}
 	var last []byte
 	for _, row := range rows {
-		if err := checkKey(row.GetHost()); err != nil {
+		if err := bank.CheckKey(row.GetHost()); err != nil {
 			return err
 		}
 		if bytes.Compare(last, row.GetHost()) >= 0 {
@@ -97,8 +84,8 @@ func checkImportSums(lists ...[]*pb.ImportRow) error {
 	var balances, weights uint64
 	for _, rows := range lists {
 		for _, row := range rows {
-			if row.GetBalance() > maxSupply-balances || row.GetWeight() > maxSupply-weights {
-				return pb.Refuse(pb.Reason_REASON_LIMIT, "a list's balances may add up to %d, and so may its weights", uint64(maxSupply))
+			if row.GetBalance() > bank.MaxSupply-balances || row.GetWeight() > bank.MaxSupply-weights {
+				return pb.Refuse(pb.Reason_REASON_LIMIT, "a list's balances may add up to %d, and so may its weights", uint64(bank.MaxSupply))
 			}
 			balances, weights = balances+row.GetBalance(), weights+row.GetWeight()
 		}
@@ -111,7 +98,7 @@ func checkShadow(c *pb.Checkpoint) error {
 	shadow := c.GetShadow()
 	hasFunds := func(a *pb.Account) bool { return protocol.Total(a) > 0 }
 	lacksAccount := func(row *pb.ImportRow) bool {
-		_, found := slices.BinarySearchFunc(c.GetAccounts(), row.GetHost(), storedByKey)
+		_, found := slices.BinarySearchFunc(c.GetAccounts(), row.GetHost(), bank.StoredByKey)
 		return !found
 	}
 	switch {
@@ -152,7 +139,7 @@ func (s *state) checkAgainstShadow(o *pb.Order) error {
 		return pb.Refuse(pb.Reason_REASON_CONFLICT, "these rows do not follow the %d that are loaded", len(held))
 	}
 	for _, row := range part.GetRows() {
-		if s.bank.of(row.GetHost()) == nil {
+		if s.bank.Of(row.GetHost()) == nil {
 			return pb.Refuse(pb.Reason_REASON_NOT_FOUND, "key %x has no account, so it must be admitted first", row.GetHost())
 		}
 	}

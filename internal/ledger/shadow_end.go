@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/support/shallow"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -17,7 +18,7 @@ func (l *Ledger) endShadow(accounts []*pb.Account) {
 		return
 	}
 	nextOf := func(row *pb.ImportRow) *pb.Account {
-		at, _ := slices.BinarySearchFunc(accounts, row.GetHost(), storedByKey)
+		at, _ := slices.BinarySearchFunc(accounts, row.GetHost(), bank.StoredByKey)
 		return accounts[at]
 	}
 	scales := map[string]showing{}
@@ -39,16 +40,16 @@ func (l *Ledger) endShadow(accounts []*pb.Account) {
 
 // weighedPace returns an account's pace in this epoch, if that has left it with weight.
 func (s *state) weighedPace(next *pb.Account) uint64 {
-	if a := s.bank.of(next.GetKey()); a.position != absent && next.GetWeight() > 0 {
-		return s.payouts[a.position].GetPace()
+	if a := s.bank.Of(next.GetKey()); a.Position != bank.Absent && next.GetWeight() > 0 {
+		return s.payouts[a.Position].GetPace()
 	}
 	return 0
 }
 
 // importBalance gives an account its opening funds, and locks the bond of its weight as a genesis does.
 func (l *Ledger) importBalance(next *pb.Account, balance uint64) {
-	l.moveAtSettlement(next, &pb.Line{Kind: pb.LineKind_LINE_KIND_OPENING, Amount: int64(balance)})
-	l.totals.Credited.Add(balance)
+	l.bankWriter().MoveAtSettlement(next, &pb.Line{Kind: pb.LineKind_LINE_KIND_OPENING, Amount: int64(balance)})
+	l.bank.Totals.Credited.Add(balance)
 	if len(next.GetOwner()) > 0 {
 		next.Allowance = max(next.GetAllowance(), balance) // or its first settlement would sweep all
 	}
@@ -60,14 +61,15 @@ func (l *Ledger) importBalance(next *pb.Account, balance uint64) {
 
 // importWeight excuses what an account lacks of its old weight. scale has the pace and the old weight of those in its class that have both.
 func (l *Ledger) importWeight(next *pb.Account, old uint64, scale showing) {
-	if old == 0 || next.GetNonce() > 0 || l.bannedNext(l.bank.of(next.GetKey())) || !l.hasWeightsNext(next.GetClass()) {
+	if old == 0 || next.GetNonce() > 0 || l.bankView().BannedNext(l.bank.Of(next.GetKey())) || !l.hasWeightsNext(next.GetClass()) {
 		return
 	}
 	worth := uint64(1) // with no scale, it only marks the place that its first pace takes
 	if scale.pace > 0 {
 		worth = max(protocol.MulDiv(old, scale.pace, scale.weight), 1)
 	}
-	lacking := beyond(min(worth, puzzle.MaxScore), next.GetWeight())
+	worth = min(worth, puzzle.MaxScore)
+	lacking := worth - min(worth, next.GetWeight())
 	awaited := l.weighedPace(next) == 0
 	if awaited {
 		next.WeightedEpoch = l.number() + 1

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"slices"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
@@ -23,7 +25,7 @@ func checkShape(cmd *pb.Command) error {
 	case *pb.Command_Ballot:
 		return checkBallotShape(kind.Ballot)
 	case *pb.Command_Goodbye:
-		return cmp.Or(checkKey(kind.Goodbye.GetHost()), checkPause(kind.Goodbye), checkMove(kind.Goodbye))
+		return cmp.Or(bank.CheckKey(kind.Goodbye.GetHost()), checkPause(kind.Goodbye), checkMove(kind.Goodbye))
 	case *pb.Command_Ruling:
 		return checkRulingShape(kind.Ruling)
 	case *pb.Command_Call, *pb.Command_Join, *pb.Command_Confirmation, *pb.Command_Backup, *pb.Command_Readiness, *pb.Command_Closing:
@@ -41,11 +43,11 @@ func checkShape(cmd *pb.Command) error {
 	case *pb.Command_Order:
 		return checkOrderShape(kind.Order)
 	case *pb.Command_Instruction:
-		return checkInstructionShape(kind.Instruction)
+		return bank.CheckInstructionShape(kind.Instruction)
 	case *pb.Command_Enrolment:
-		return checkEnrolmentShape(kind.Enrolment)
+		return bank.CheckEnrolmentShape(kind.Enrolment)
 	case *pb.Command_OwnerOrder:
-		return checkOwnerOrderShape(kind.OwnerOrder)
+		return bank.CheckOwnerOrderShape(kind.OwnerOrder)
 	}
 	return malformed("the command is empty")
 }
@@ -57,7 +59,7 @@ func checkCommitment(host []byte, score uint64, root []byte) error {
 	if score == 0 || score > puzzle.MaxScore {
 		return malformed("a score is from 1 to %d, not %d", uint64(puzzle.MaxScore), score)
 	}
-	return checkKey(host)
+	return bank.CheckKey(host)
 }
 
 func checkOpeningShape(o *pb.Opening) error {
@@ -84,7 +86,7 @@ func checkBallotShape(b *pb.Ballot) error {
 	case !vote.Sorted(votes):
 		return malformed("a ballot's votes must be in rising order of claim and slot, with none twice")
 	}
-	return cmp.Or(checkRound(b.GetRound()), checkKey(b.GetValidator()))
+	return cmp.Or(checkRound(b.GetRound()), bank.CheckKey(b.GetValidator()))
 }
 
 func checkRulingShape(r *pb.Ruling) error {
@@ -107,14 +109,11 @@ func checkOrderShape(o *pb.Order) error {
 		return pb.Refuse(pb.Reason_REASON_LIMIT, "an order holds at most %d transfers, not %d; split it", protocol.MaxTransfers, n)
 	}
 	for _, t := range o.GetTransfers() {
-		if err := checkIdentity(t.GetHost(), t.GetName()); err != nil {
+		if err := bank.CheckIdentity(t.GetHost(), t.GetName()); err != nil {
 			return err
 		}
 	}
-	if err := cmp.Or(checkLeaveOut(o), checkOrderedClass(o), checkOrderedGrants(o.GetGrants()), checkLeases(o.GetLeases()), checkOperatorsStepShape(o)); err != nil {
-		return err
-	}
-	if err := cmp.Or(checkPayoutsShape(o), checkBansShape(o), checkListedBackups(o.GetListBackups())); err != nil {
+	if err := cmp.Or(checkLeaveOut(o), checkOrderedClass(o), bank.CheckOrderShape(o), checkListedBackups(o.GetListBackups())); err != nil {
 		return err
 	}
 	if err := cmp.Or(checkPeakReset(o), checkGoLiveShape(o)); err != nil {
@@ -175,21 +174,23 @@ func checkRound(round uint32) error {
 	return nil
 }
 
-// checkIdentity checks a host's key, and its name if it has one.
-func checkIdentity(key []byte, name string) error {
-	if err := checkKey(key); err != nil || name == "" {
-		return err
-	}
-	return protocol.CheckName(name)
+func malformed(format string, args ...any) error {
+	return pb.Refuse(pb.Reason_REASON_MALFORMED, format, args...)
 }
 
-func checkKey(key []byte) error {
-	if len(key) != ed25519.PublicKeySize {
-		return malformed("a host's key has %d bytes, not %d", ed25519.PublicKeySize, len(key))
+// checkRightsUnder refuses a grant of a right that some rules do not know.
+func checkRightsUnder(rules uint32, commands ...*pb.Command) error {
+	isLater := func(right pb.Right) bool { return right/protocol.FieldsAVersion > pb.Right(rules) } //nolint:gosec // a version is small
+	for _, cmd := range commands {
+		for _, g := range cmd.GetOrder().GetGrants() {
+			if at := slices.IndexFunc(g.GetRights(), isLater); at >= 0 {
+				return malformed("rules %d have no right %q", rules, protocol.RightName(g.GetRights()[at]))
+			}
+		}
 	}
 	return nil
 }
 
-func malformed(format string, args ...any) error {
-	return pb.Refuse(pb.Reason_REASON_MALFORMED, format, args...)
+func wrongKey(format string, args ...any) error {
+	return pb.Refuse(pb.Reason_REASON_WRONG_KEY, format, args...)
 }

@@ -1,9 +1,8 @@
 package ledger
 
 import (
-	"slices"
-
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/court"
 	"kestrelgrid.example/assay/internal/legacy/rules4"
 	"kestrelgrid.example/assay/proof/weights"
@@ -38,42 +37,13 @@ type state struct {
 	resetPeaks []string
 	// shadow is replaced whole. It is nil unless the network was founded in shadow.
 	shadow *pb.Shadow
-	totals totals
-	bank   *bank
-	// oldOrders has the last order under each ID in the checkpoint, and newOrders in the open epoch.
-	oldOrders map[string]*keptOrder
-	newOrders *lookup[string, *keptOrder]
-	// ordersListed counts the bank's orders up to this entry.
-	ordersListed int
-	// cutoffsBySubject has only added keys, since a cutoff can be replaced.
-	cutoffsBySubject *lookup[string, *pb.Cutoff]
+	bank   bank.State
 	// module and nextModule are those that the open and the next epoch's params name, if any.
 	module, nextModule []byte
-	// paymentsKey is empty if there is none.
-	paymentsKey []byte
-	epochUses   *lookup[string, epochUse]
-	// grants, usage and recovery are replaced whole.
-	grants   []*pb.Grant
-	usage    []*pb.Usage
-	recovery *pb.Recovery
-	// formerGrants keeps what keys had spent when they lost their grants. It is replaced whole.
-	formerGrants []*pb.Grant
-	// pulseAt is when the log must next show that it runs, or 0 if no recovery waits.
-	pulseAt int64
-	// barsEndAt is when the barred subjects are free again, or 0 if there are none.
-	barsEndAt int64
-	backups   backups
+	backups            backups
 	// orderIndex is the last entry of this epoch that decided an order.
 	orderIndex uint64
 	readiness  readiness
-	// payoutDelayMs is 0 in a network that takes no addresses.
-	payoutDelayMs uint64
-	// addressKeys is replaced whole.
-	addressKeys []*pb.AddressKey
-	// delayedIn is the entry of this epoch that gave the network its first payout delay, or 0.
-	delayedIn uint64
-	// rekeyed is set once any host's signer has been replaced in this epoch.
-	rekeyed bool
 
 	// summary holds the open epoch's phase, times and counts, in the form that is published.
 	summary       *pb.Epoch
@@ -93,8 +63,6 @@ type state struct {
 	court     *court.Court
 	judgement court.Judgement
 	payouts   []*pb.Payout
-	// settlementLines are those that the settlement booked after its payouts.
-	settlementLines map[protocol.Key][]*pb.Line
 	// weights is the table that the settlement left, from rules 7 on.
 	weights *weights.Table
 }
@@ -105,12 +73,9 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 		return err
 	}
 	l.index, l.now = from.GetIndex(), from.GetStamp()
-	l.payoutDelayMs, l.addressKeys = from.GetPayoutDelayMs(), from.GetAddressKeys()
 	l.module, l.nextModule = from.GetModule(), from.GetModule()
-	l.roster, l.nextParams, l.paymentsKey = from.GetRoster(), from.GetParams(), from.GetPaymentsKey()
+	l.roster, l.nextParams, l.shadow = from.GetRoster(), from.GetParams(), from.GetShadow()
 	l.nextRoster, l.backups = from.GetNextRoster(), backupsOf(from)
-	l.grants, l.usage, l.recovery = from.GetGrants(), from.GetUsage(), from.GetRecovery()
-	l.formerGrants, l.shadow = from.GetFormerGrants(), from.GetShadow()
 	l.dealing, l.nextDealing = from.GetDealing(), from.GetNextDealing()
 	l.readiness.keepers = from.GetReadyKeepers()
 	l.nextClasses, l.origin = from.GetClasses(), from.GetTableOrigin()
@@ -120,9 +85,9 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 		DueAt: from.GetDueAt(), CarriedEpochs: from.GetTableOrigin().GetCarriedEpochs(),
 		Counts: &pb.Counts{Validators: uint32(l.table.Len())},
 	}
-	l.bookOpeningFunds()
+	l.bankWriter().BookOpeningFunds()
 	l.setParams(from.GetParams())
-	l.stretchDelays(l.now)
+	l.bankWriter().StretchDelays(l.now)
 	l.enter(pb.Phase_PHASE_WAITING)
 	l.beginIfDue()
 	return nil
@@ -130,24 +95,15 @@ func (l *Ledger) openEpoch(from *pb.Checkpoint) error {
 
 // load starts a new state with the weights, accounts and orders of a checkpoint.
 func (l *Ledger) load(before *pb.Checkpoint) error {
-	accounts, orders := before.GetAccounts(), before.GetOrders()
 	table, err := weightTable(before)
 	if err != nil {
 		return err
 	}
 	l.state = state{
 		network: l.network, firstOperator: l.firstOperator, verifier: l.verifier, index: l.index, now: l.now, before: before, beforeHash: protocol.CheckpointHash(before),
-		table: table, bank: newBank(accounts), totals: totalsOf(before.GetTotals()),
+		table: table,
 	}
-	l.bank.seat(table)
-	l.epochUses = newLookup[string, epochUse](0)
-	l.cutoffs, l.cutoffsBySubject = nil, newLookup[string, *pb.Cutoff](0)
-	for _, c := range before.GetCutoffs() {
-		l.addCutoff(c)
-	}
-	l.orders = slices.Clone(orders)
-	l.indexOrders(orders)
-	return l.totals.audit(accounts)
+	return l.bank.Load(before, table)
 }
 
 func (l *Ledger) setParams(p *pb.Params) {
@@ -199,12 +155,4 @@ func (s *state) isKeeper(id uint64) bool {
 }
 
 // needEpoch refuses a command for any epoch but the open one.
-func (s *state) needEpoch(number uint64) error {
-	switch open := s.number(); {
-	case number < open:
-		return pb.Refuse(pb.Reason_REASON_TOO_LATE, "epoch %d is settled; the open epoch is %d", number, open)
-	case number > open:
-		return pb.Refuse(pb.Reason_REASON_TOO_EARLY, "epoch %d has not begun; the open epoch is %d", number, open)
-	}
-	return nil
-}
+func (s *state) needEpoch(number uint64) error { return bank.NeedEpoch(s.summary, number) }

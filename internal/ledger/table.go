@@ -42,7 +42,7 @@ func (s *classSettlement) weigh() {
 		floor = 1 // those who have a pace chose the scale, so it must not decide who else stays
 	}
 	for i, p := range s.payouts {
-		p.Weight = convert(s.members[i].weight)
+		p.Weight = convert(s.members[i].Weight)
 		if !stays(p) {
 			continue
 		}
@@ -53,8 +53,8 @@ func (s *classSettlement) weigh() {
 			carried = 0
 		}
 		pace := p.GetPace()
-		if a := s.members[i].account; s.epoch.endOf(a) == court.Spoilt {
-			pace = protocol.SpoiltPace(s.epoch.paceOf(a.holding.Load()), p.GetWeight())
+		if a := s.members[i].Account; s.epoch.endOf(a) == court.Spoilt {
+			pace = protocol.SpoiltPace(s.epoch.paceOf(a.Held()), p.GetWeight())
 		}
 		switch next := protocol.NextWeight(carried, protocol.CountedPace(e, pace, p.GetWeight())); {
 		case !s.leavesWeight:
@@ -88,7 +88,7 @@ func (s *classSettlement) tableCarriesOn() bool {
 	var staying uint64
 	scored := false
 	for i, p := range s.payouts {
-		if weight := s.members[i].weight; weight > 0 && stays(p) {
+		if weight := s.members[i].Weight; weight > 0 && stays(p) {
 			staying, scored = staying+weight, scored || p.GetPace() > 0
 		}
 	}
@@ -113,7 +113,7 @@ func (s *classSettlement) conversion(was *pb.Params) (convert func(weight uint64
 	var pace, paced uint64
 	for i, p := range s.payouts {
 		// A newcomer whose pace counts in full must raise the scale, or a cartel would move its work to new keys.
-		if weight := s.members[i].weight; p.GetPace() > 0 && (weight > 0 || !s.summary.GetPacesCapped()) {
+		if weight := s.members[i].Weight; p.GetPace() > 0 && (weight > 0 || !s.summary.GetPacesCapped()) {
 			pace, paced = pace+p.GetPace(), paced+weight
 		}
 	}
@@ -152,7 +152,7 @@ func (s *classSettlement) scaleBounds() (floor, limit showing) {
 	var all []showing
 	var total uint64
 	for i, p := range s.payouts {
-		if weight := s.members[i].weight; s.summary.GetPacesCapped() && weight > 0 && p.GetPace() > 0 {
+		if weight := s.members[i].Weight; s.summary.GetPacesCapped() && weight > 0 && p.GetPace() > 0 {
 			all, total = append(all, showing{p.GetPace(), weight}), total+weight
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/legacy/rules4"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -69,7 +70,7 @@ func (l *Ledger) oldView() *View {
 	e := l.old.Open()
 	v := &View{state: state{
 		network: l.network, verifier: l.verifier, index: l.index, now: l.now, upgrading: true, stopped: l.old.Stopped(),
-		bank: newBank(nil), summary: proto.CloneOf(e.Summary()), before: e.Before(), table: e.Table(), facts: e.Facts(),
+		bank: bank.Empty(), summary: proto.CloneOf(e.Summary()), before: e.Before(), table: e.Table(), facts: e.Facts(),
 	}}
 	v.roster, v.nextRoster = l.old.Rosters()
 	return v
@@ -106,14 +107,10 @@ func (l *Ledger) restart(r *rules4.Restart) error {
 	l.summary.Attempt, l.summary.UpgradedAt = r.Attempt, l.now
 	l.setParams(r.Params)
 	l.module = r.Module
-	booked := map[protocol.Key][]*pb.Line{}
-	for _, line := range r.Lines {
-		key := protocol.Key(line.GetHost())
-		booked[key] = append(booked[key], line)
+	books := l.bankWriter()
+	books.Restart(r.Lines, r.Leaving)
+	for _, done := range r.Orders {
+		books.ListAgain(done.Order, done.Stamp)
 	}
-	for _, a := range l.bank.all {
-		a.change(func(h *holding) { h.lines, h.leaving = booked[a.key], r.Leaving[a.key] })
-	}
-	l.listRestarted(r)
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -243,7 +244,7 @@ func TestAClosingCountsOnlyWithAllItsParts(t *testing.T) {
 		logPart(keeper, 0)
 	}
 	logPart(4, 0)
-	listed := slices.Collect(n.Open().Earners(ledger.Range{}))
+	listed := slices.Collect(n.Open().Earners(bank.Range{}))
 	if len(listed) != 1 || listed[0].GetEarnings() != 300 {
 		t.Errorf("the earners are %v", listed)
 	}

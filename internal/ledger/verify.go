@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -197,7 +198,7 @@ func (v Verifier) verifyContent(cmd *pb.Command) error {
 		return cmp.Or(protocol.CheckKey(e.GetHost()), protocol.CheckSignature(e.GetToken(), protocol.EnrolmentHash(v.id, e), e.GetTokenSignature()))
 	}
 	if o := cmd.GetOwnerOrder(); o != nil {
-		return v.verifyOwnerOrder(o)
+		return bank.VerifyOwnerOrder(v.id, o)
 	}
 	if o := cmd.GetOrder(); o != nil {
 		return v.verifyOrder(o)
@@ -207,7 +208,7 @@ func (v Verifier) verifyContent(cmd *pb.Command) error {
 
 // verifyOrder refuses a credit that no signature could ever use, and a roster that clients would not follow.
 func (v Verifier) verifyOrder(o *pb.Order) error {
-	if err := cmp.Or(checkCredited(o.GetTransfers()), v.verifyOperatorsStep(o), v.verifyPrepared(o)); err != nil {
+	if err := cmp.Or(checkCredited(o.GetTransfers()), bank.VerifyOperatorsStep(v.id, v.network.GetOperatorKey(), o), v.verifyPrepared(o)); err != nil {
 		return err
 	}
 	if key := o.GetPaymentsKey(); len(key) > 0 {
@@ -257,4 +258,11 @@ func forLog(cmd *pb.Command) Verified {
 	logged := protocol.WithoutProof(o)
 	logged.ProofDigest = digest[:]
 	return Verified{&pb.Command{Kind: &pb.Command_Opening{Opening: logged}}, o.GetProof()}
+}
+
+func (v Verifier) verifyPrepared(o *pb.Order) error {
+	if len(o.GetPrepared()) == 0 {
+		return nil
+	}
+	return protocol.CheckGroupSignature(v.network, protocol.PreparedHash(v.id, o.GetRoster(), o.GetDealing()), o.GetPrepared())
 }

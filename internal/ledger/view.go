@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -13,8 +14,8 @@ import (
 // An account or a claim's votes may show later entries too, all of which are committed, unless it is [View.Exact].
 type View struct {
 	state
-	// These are nil unless it is exact.
-	pastBank, pastCourt *undo.Past
+	// pastCourt is nil unless it is exact.
+	pastCourt *undo.Past
 }
 
 // Index returns the log index of the last entry applied.
@@ -34,18 +35,6 @@ func (v *View) Account(host string) *pb.Account {
 	return v.Accounts([]string{host})[0]
 }
 
-// Accounts is Account for several hosts. It never shows part of an order, and so waits for one that is being carried out.
-func (v *View) Accounts(hosts []string) []*pb.Account {
-	v.bank.transferring.RLock()
-	defer v.bank.transferring.RUnlock()
-	accounts := make([]*pb.Account, len(hosts))
-	for i, host := range hosts {
-		a := v.then(v.find(host))
-		accounts[i] = a.message(a.read())
-	}
-	return accounts
-}
-
 // CheckpointHash returns the hash of the checkpoint that the open epoch started from, which its challenge signs.
 func (v *View) CheckpointHash() []byte { return v.beforeHash }
 
@@ -63,44 +52,40 @@ func (v *View) News() *pb.News {
 
 // Known reports whether a key has had a claim accepted lately.
 func (v *View) Known(key []byte) bool {
-	if checkKey(key) != nil {
+	if bank.CheckKey(key) != nil {
 		return false
 	}
-	a := v.bank.of(key)
+	a := v.bank.Of(key)
 	return a != nil && v.known(a)
 }
 
 // Standing returns a host's place in the open epoch.
 func (v *View) Standing(key []byte) *pb.Standing {
-	if checkKey(key) != nil {
+	if bank.CheckKey(key) != nil {
 		return nil
 	}
-	v.bank.transferring.RLock()
-	defer v.bank.transferring.RUnlock()
-	a := v.bank.of(key)
-	h := a.read()
-	s := &pb.Standing{Account: a.message(h), Leaving: h.leaving, Score: h.score, Ban: v.banOn(a)}
-	if h.leaving {
-		s.FundedIn = h.fundedIn
-	}
-	if owner := a.readTies().owner; len(owner) > 0 {
-		r := v.bank.of(owner).readTies().recovery
-		s.OwnerChanging = r.GetTakeoverAt() != 0 || r.GetNextAt() != 0
+	v.bank.RLock()
+	defer v.bank.RUnlock()
+	a := v.bank.Of(key)
+	h := a.Read()
+	s := &pb.Standing{Account: a.Message(h), Leaving: h.Leaving, Score: h.Score, Ban: v.bankView().BanOn(a), OwnerChanging: v.bank.OwnerIsChanging(a)}
+	if h.Leaving {
+		s.FundedIn = h.FundedIn
 	}
 	if v.weighsInOtherUnits(s.GetAccount()) {
-		s.Account.Absence = protocol.EditAbsence(h.absence, func(a *pb.Absence) { a.Unscaled = true })
+		s.Account.Absence = protocol.EditAbsence(h.Absence, func(a *pb.Absence) { a.Unscaled = true })
 	}
-	if h.score > 0 {
-		s.Root = bytes.Clone(h.root[:])
+	if h.Score > 0 {
+		s.Root = bytes.Clone(h.Root[:])
 	}
-	if h.score > 0 && v.phase() == pb.Phase_PHASE_WORK {
+	if h.Score > 0 && v.phase() == pb.Phase_PHASE_WORK {
 		s.Pace = v.paceOf(&h)
 	}
 	if v.court != nil {
 		s.Seat = v.seatOf(a)
 	}
-	if v.court != nil && a != nil && a.claim != absent {
-		s.ClaimIndex, s.Opened = uint32(a.claim), v.court.IsOpened(uint32(a.claim))
+	if v.court != nil && a != nil && a.Claim != bank.Absent {
+		s.ClaimIndex, s.Opened = uint32(a.Claim), v.court.IsOpened(uint32(a.Claim))
 	}
 	return s
 }
@@ -116,8 +101,8 @@ func (v *View) Preview(cmd *pb.Command) Result {
 	}
 	// These could be refused for part of an order. The operator's orders can be long, and the log decides whether funds cover them.
 	if cmd.GetClaim() != nil || cmd.GetGoodbye() != nil || cmd.GetOwnerOrder() != nil || cmd.GetEnrolment() != nil {
-		v.bank.transferring.RLock()
-		defer v.bank.transferring.RUnlock()
+		v.bank.RLock()
+		defer v.bank.RUnlock()
 	}
 	change, err := v.plan(cmd, found{})
 	result := v.result(cmd, change, err)
@@ -134,7 +119,7 @@ func (v *View) Preview(cmd *pb.Command) Result {
 // That is no rule of the log, since what Unicode composes grows with its versions.
 func (v *View) checkNewNames(cmd *pb.Command) error {
 	check := func(key []byte, name string) error {
-		if name == "" || name == v.bank.of(key).read().name {
+		if name == "" || name == v.bank.Of(key).Read().Name {
 			return nil
 		}
 		return protocol.CheckNewName(name)
@@ -148,4 +133,31 @@ func (v *View) checkNewNames(cmd *pb.Command) error {
 		return check(e.GetHost(), e.GetName())
 	}
 	return check(cmd.GetOwnerOrder().GetMachine(), cmd.GetOwnerOrder().GetName())
+}
+
+// Exact returns a View whose accounts, lines, orders and hosts show no later entry, so that they are the same on all keepers.
+// It is for one look-up. It is nil if too much has changed since.
+func (v *View) Exact() *View {
+	books, isExact := v.bank.At(v.index)
+	exact := &View{state: v.state}
+	exact.bank = books
+	if v.court != nil {
+		exact.pastCourt = v.court.Changes().After(v.index)
+	}
+	if !isExact || v.court != nil && exact.pastCourt == nil {
+		return nil
+	}
+	return exact
+}
+
+// Undone returns how many later changes the View has had to look through.
+func (v *View) Undone() int { return v.bank.Undone() + v.pastCourt.Undone() }
+
+// ListedAt returns a View whose lists show the orders up to an earlier entry of the open epoch, and no later one.
+// They show no later claim either, unless too much has changed since.
+func (v *View) ListedAt(index uint64) *View {
+	then := *v
+	then.index = index
+	then.bank, _ = v.bank.At(index)
+	return &then
 }

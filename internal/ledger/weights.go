@@ -28,12 +28,12 @@ func (s *state) weightRows() []*pb.WeightRow {
 	members, position := s.snapshot.members, 0
 	rows := make([]*pb.WeightRow, 0, len(members))
 	for _, a := range s.after.GetAccounts() {
-		for position < len(members) && bytes.Compare(members[position].key[:], a.GetKey()) < 0 {
+		for position < len(members) && bytes.Compare(members[position].Key[:], a.GetKey()) < 0 {
 			position++
 		}
 		class, pace := a.GetClass(), uint64(0)
-		if position < len(members) && bytes.Equal(members[position].key[:], a.GetKey()) && s.payouts[position].GetPace() > 0 {
-			class, pace = members[position].holding.Load().class, s.payouts[position].GetPace()
+		if position < len(members) && bytes.Equal(members[position].Key[:], a.GetKey()) && s.payouts[position].GetPace() > 0 {
+			class, pace = members[position].Held().Class, s.payouts[position].GetPace()
 		}
 		if pace > 0 || a.GetWeight() > 0 {
 			rows = append(rows, &pb.WeightRow{

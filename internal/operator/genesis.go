@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/setup/keys"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -107,9 +108,9 @@ func Succeeding(last *pb.Checkpoint) *Start {
 	}
 	s.payoutDelayMs, s.addressKeys = last.GetPayoutDelayMs(), last.GetAddressKeys()
 	if s.rules >= protocol.Version6 {
-		s.formerGrants = ledger.FormerGrants(slices.Concat(last.GetGrants(), last.GetFormerGrants()), nil)
+		s.formerGrants = bank.FormerGrants(slices.Concat(last.GetGrants(), last.GetFormerGrants()), nil)
 	}
-	for _, a := range ledger.WithBansInForce(last.GetAccounts()) {
+	for _, a := range bank.WithBansInForce(last.GetAccounts()) {
 		s.unbonded[string(a.GetKey())] = a.GetBond() == 0
 		a = proto.CloneOf(a)
 		a.Absence = renumbered(a.GetAbsence(), last.GetEpoch())

@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -71,7 +72,7 @@ func (k *modelKeeper) GetAccount(_ context.Context, r *pb.GetAccountRequest) (*p
 
 func (k *modelKeeper) ListAccounts(_ context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
 	var owner *pb.Account
-	accounts := k.n.Open().Earners(ledger.Range{})
+	accounts := k.n.Open().Earners(bank.Range{})
 	if r.GetOwner() != "" {
 		owner, accounts = k.n.Open().Owner(r.GetOwner()), k.n.Open().Machines(r.GetOwner(), protocol.Key{})
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/internal/ledger/bank"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -116,7 +117,7 @@ func (d *Digests) summarize(e stored, orders []*pb.PastOrder) ([]*pb.OrderSummar
 	}
 	summaries, places, tried := make([]*pb.OrderSummary, len(orders)), map[string]int{}, make([]bool, len(orders))
 	for i, past := range orders {
-		summaries[i], places[past.GetId()] = ledger.Summarize(nil, past, 0), i
+		summaries[i], places[past.GetId()] = bank.Summarize(nil, past, 0), i
 	}
 	for entry, err := range e.skim() {
 		if err != nil {
@@ -133,7 +134,7 @@ func (d *Digests) summarize(e stored, orders []*pb.PastOrder) ([]*pb.OrderSummar
 				summaries[i].Stamp = 0
 				continue
 			}
-			summaries[i], tried[i] = ledger.Summarize(o, orders[i], entry.GetStamp()), true
+			summaries[i], tried[i] = bank.Summarize(o, orders[i], entry.GetStamp()), true
 		}
 	}
 	return summaries, nil

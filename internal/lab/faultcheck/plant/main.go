@@ -37,7 +37,7 @@ var bugs = map[string][]bt.Mutation{
 		return answer, err`)},
 	// A module's order is acknowledged and forgotten, if it is a large one.
 	"drops-modules":            {bt.Rewrite("order-params", "$params != nil", "$0 && len($1.GetModule()) < 1<<20")},
-	"first-operator-key-stays": {bt.Rewrite("operator-key", "$equal($signer, $inForce)", "$0 || $equal($signer, s.firstOperator)")},
+	"first-operator-key-stays": {bt.Rewrite("operator-key", "$equal($signer, $inForce)", "$0 || $equal($signer, $recv.FirstOperator)")},
 	"old-machine-keys-stay":    {bt.Rewrite("machine-key", "$equal($signer, $inForce)", "$0 || len($inForce) > 0")},
 	"old-payments-keys-stay":   {bt.Never("payments-key")},
 	"opens-failed-units":       {bt.Never("failed-sample")},

@@ -145,7 +145,7 @@ var bugs = []struct {
 		bt.Rewrite("fee", "$staked - $bond", "$staked"),
 	}},
 	{"a bond leaves the account after its payout", absent, "P10", "the account of honest", []bt.Mutation{
-		bt.Rewrite("payout", "$a, $b = $c, $account.GetBond()", "$0; $recv.totals.Burnt.Add($account.GetBond()); $account.Bond = 0"),
+		bt.Rewrite("payout", "$a, $b = $c, $account.GetBond()", "$0; $recv.bank.Totals.Burnt.Add($account.GetBond()); $account.Bond = 0"),
 	}},
 	{"a trial pays", trial, "P8", "was due 0", []bt.Mutation{bt.Rewrite("trial-pays-nothing", "$paced && $real", "$paced")}},
 	{"a statement leaves out the fee", "", "P10", "does not add up", []bt.Mutation{bt.Rewrite("fee-line", "", "total -= p.GetFee()")}},
