@@ -21,6 +21,8 @@ import (
 // as unavailable or overloaded, the host sends the same request again.
 type API interface {
 	Watch(context.Context, *pb.WatchRequest) (*pb.WatchResponse, error)
+	// IsUnleased is quicker than Watch, as one keeper's word is enough.
+	IsUnleased(ctx context.Context, host []byte, news *pb.Epoch) bool
 	PostClaim(context.Context, *pb.PostClaimRequest) (*pb.PostClaimResponse, error)
 	PostNote(context.Context, *pb.PostNoteRequest) (*pb.PostNoteResponse, error)
 	PostOpening(context.Context, *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error)

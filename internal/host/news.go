@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -95,11 +96,12 @@ func (h *Host) watch(ctx context.Context, request *pb.WatchRequest) error {
 	if err != nil {
 		return err
 	}
-	if len(request.GetHost()) == 0 && response.GetStanding() == nil && h.needsStanding(response.GetEpoch()) {
-		return h.watch(ctx, &pb.WatchRequest{Host: h.signer.Public(), AfterRevision: max(response.GetEpoch().GetRevision(), 1) - 1, WaitMs: shortestWaitMs})
-	}
 	if err := h.checkAnswer(response); err != nil {
 		return err
+	}
+	news := response.GetEpoch()
+	if len(request.GetHost()) == 0 && response.GetStanding() == nil && (h.needsStanding(news) || h.mayRest(ctx, news)) {
+		return h.watch(ctx, &pb.WatchRequest{Host: h.signer.Public(), AfterRevision: max(news.GetRevision(), 1) - 1, WaitMs: shortestWaitMs})
 	}
 	h.update(func(old *view) *view {
 		next := old.next(response, madeAfter, h.config.Class)
@@ -119,17 +121,27 @@ func (h *Host) needsStanding(news *pb.Epoch) bool {
 	if news.GetSeal() != nil {
 		return v.epoch.GetSeal() == nil || !protocol.SameAttempt(v.epoch, news)
 	}
-	mayStayOut := v.leaving || v.moving || v.lacksClass || v.standing.GetLeaving() || h.config.RestWhenLeased || v.standing.GetBan() != nil
+	mayStayOut := v.leaving || v.moving || v.lacksClass || v.standing.GetLeaving() || v.standing.GetBan() != nil
 	return mayStayOut && news.GetRevision() != v.epoch.GetRevision()
+}
+
+// mayRest reports whether news would start the work or the runner of a host that a lease may keep out. No news tell of a lease.
+func (h *Host) mayRest(ctx context.Context, news *pb.Epoch) bool {
+	v := h.view.Load()
+	if !h.config.RestWhenLeased || protocol.SameAttempt(v.epoch, news) && bytes.Equal(v.epoch.GetChallenge(), news.GetChallenge()) {
+		return false
+	}
+	return protocol.Leased(v.standing.GetAccount().GetAbsence(), news.GetNumber()) || !h.config.API.IsUnleased(ctx, h.signer.Public(), news)
 }
 
 // nextLook returns when to read the standing, after an answer has led from one view to the next.
 func (h *Host) nextLook(old, next *view, answer *pb.WatchResponse) time.Time {
 	was, e, account := old.epoch, next.epoch, next.standing.GetAccount()
-	// No news tell of a credit, an unban, or a goodbye that has been taken.
+	// No news tell of a credit, an unban, the end of a lease, or a goodbye that has been taken.
+	rests := h.config.RestWhenLeased && protocol.Leased(account.GetAbsence(), protocol.FirstNotBegun(e))
 	affordable := protocol.Affordable(e.GetParams(), capital(e.GetParams(), account, h.config.Restake))
 	last := cmp.Or(h.lastScore.Load(), new(pastScore))
-	unsettled := next.leaving || next.banned() || account.GetWeight() == 0 || last.limited || affordable/2 < max(account.GetWeight(), last.score)
+	unsettled := rests || next.leaving || next.banned() || account.GetWeight() == 0 || last.limited || affordable/2 < max(account.GetWeight(), last.score)
 	switch {
 	case answer.GetStanding() != nil && unsettled:
 		return time.Now().Add(millis(longestWaitMs))

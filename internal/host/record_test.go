@@ -214,6 +214,11 @@ func (r *record) Watch(ctx context.Context, q *pb.WatchRequest) (response *pb.Wa
 	return response, err
 }
 
+func (r *record) IsUnleased(_ context.Context, host []byte, news *pb.Epoch) (is bool) {
+	r.read(func() { is = !protocol.Leased(r.net.View().Standing(host).GetAccount().GetAbsence(), news.GetNumber()) })
+	return is
+}
+
 func (r *record) PostClaim(ctx context.Context, q *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
 	return new(pb.PostClaimResponse), r.post(ctx, &pb.Command{Kind: &pb.Command_Claim{Claim: q.GetClaim()}}).Err
 }
