@@ -12,8 +12,8 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// trialLooks is how often a validator that waits for its trial looks at its pace, at most.
-const trialLooks = 32
+// A validator waits for a trial that is behind its pace by at most one part in trialSlackParts of the time that it has.
+const trialSlackParts = 32
 
 const adviceTwoEngines = "The bond is safe, but checks take several times as long. Tell the market's operator."
 
@@ -69,11 +69,12 @@ func (r *round) awaitTrial(duties []duty) {
 	}
 	for left := leftAtFirst; left > 0; left = trust.Left(r.puzzle) {
 		passed := time.Duration(leftAtFirst - left)
-		if time.Since(began) >= half/time.Duration(leftAtFirst)*passed+half/trialLooks {
+		untilBehind := time.Until(began.Add(half/time.Duration(leftAtFirst)*passed + half/trialSlackParts))
+		if untilBehind <= 0 {
 			return
 		}
 		select {
-		case <-time.After(half / trialLooks):
+		case <-time.After(untilBehind):
 		case <-r.engineTried:
 			return
 		case <-r.ctx.Done():
