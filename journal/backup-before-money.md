@@ -5,7 +5,7 @@
 A backup held settled epochs, and every payout is made in an open one. So money left before its debit was backed up, and a
 refounding even ignored a surviving keeper's log. The operator then replayed the books by hand, from a table whose order no
 command could check. A mistake paid earnings twice. Two known issues could not be mended at all: a lost payout
-[lacked an old fee](bug-15b-payout-across-a-refounding.md), and a lost adoption [needed a key](bug-new-lost-adoption-needs-the-first-key.md)
+[lacked an old fee](bugs/15b-payout-across-a-refounding.md), and a lost adoption [needed a key](bugs/lost-adoption-needs-the-first-key.md)
 that its owner had thrown away. Each patch had added a list or a flag.
 
 ## The design

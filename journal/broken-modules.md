@@ -1,6 +1,6 @@
 # A module that fails on some units
 
-Rules 4 [changed this](bug-21-broken-module.md): such a claim is now opened, and costs no fee and no weight.
+Rules 4 [changed this](bugs/21-broken-module.md): such a claim is now opened, and costs no fee and no weight.
 
 **Decision.** A unit that traps or runs out of steps gives zeros on every machine. An opening with such a sample is refused, so the claim is abandoned. That is the only rule for it. Honest hosts work on past a failed unit, and claim the score that earns most on average.
 

@@ -29,7 +29,7 @@ A keeper's time for a sample is measured on what it has run, which at the first 
 | build | window, s | number, s | ballots a host | keepers' CPU a claim, ms |
 | --- | --- | --- | --- | --- |
 | f0e808ab | 120 | none: each run was ended after 170 s | | |
-| [the fix of the polls](bug-124-standbys-piled-up.md) alone | 80 | none, likewise | | |
+| [the fix of the polls](bugs/124-standbys-piled-up.md) alone | 80 | none, likewise | | |
 | calls at once alone | 40 | 33.9, 33.7, 40.8 | 3.0 to 3.3 | 45 to 55 |
 | both | 40 | 32.9, 30.6, 37.6 | 3.0 to 3.5 | 41 to 50 |
 

@@ -6,7 +6,7 @@
 
 A client followed whatever roster the operator's key had signed. That had two faults.
 
-- A frozen or replaced key can sign a roster that the log refuses, and one faulty keeper or relay could show it. [No count of answers](bug-87r-revocations-in-the-rules.md#a-second-keeper-was-tried) tells that from a true change.
+- A frozen or replaced key can sign a roster that the log refuses, and one faulty keeper or relay could show it. [No count of answers](bugs/87r-revocations-in-the-rules.md#a-second-keeper-was-tried) tells that from a true change.
 - A roster with a newcomer is ordered long before it is in force. Meanwhile clients dropped the leaver and counted on a keeper that had not started, so [no bulletins came](bulletins.md) with one more down. Look-ups had a second mechanism to find the roster in force.
 
 ## The options

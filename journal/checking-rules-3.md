@@ -2,7 +2,7 @@
 
 > **Later:** Its checks are now part of [one judge](one-judge.md).
 
-**Problem.** Rules 3 add three ways to be wrong that [the checkers](checkers.md) could not see. A tag can be marked valid
+**Problem.** Rules 3 add three ways to be wrong that [the checkers](promise-checkers.md) could not see. A tag can be marked valid
 without matching the opening. A claim can be accepted with a sample that nobody vouched for. And a keeper can give away
 outputs, after which a vote proves nothing. The test network also had to grow tenfold without taking the cores that it measures.
 

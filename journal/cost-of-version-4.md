@@ -11,7 +11,7 @@ Each bug's page has its own cost. This is their sum on a network with no module,
 | CPU time of the whole run, s | 90, 85, 85, 86 | 89, 89, 93, 90 |
 
 The verdict's time has not moved. Receipts came later in each pair, by 5 to 60%. That disk syncs quickly: with syncs of 1.6 s the record
-[carries out half as many orders](bug-new-slow-disks-elect-for-ever.md).
+[carries out half as many orders](bugs/slow-disks-elect-for-ever.md).
 
 `assay run scenarios/checks.toml`, on the same kind of machine, three runs of each in turns. This build also has the check of each ballot's briefs, and clients that ask every keeper for the roster.
 

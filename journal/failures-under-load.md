@@ -7,7 +7,7 @@ What does is contention inside one process: one thread, a few goroutines that sp
 
 A network grew from one keeper to three. The first came back on a disk from when it was alone, committed by itself, and was then reached.
 Its beats carried that commit, which has one signature and is valid for its generation. A sound keeper took it for proof of two histories, and halted for good.
-The test passed whenever the stray keeper was [stopped](bug-09-first-keepers-old-disk.md) before it had sent that beat. In virtual time all the sound keepers halt, among two, three and four.
+The test passed whenever the stray keeper was [stopped](bugs/09-first-keepers-old-disk.md) before it had sent that beat. In virtual time all the sound keepers halt, among two, three and four.
 So a keeper that had once been alone could also halt four or six at will, against P12, until they had compacted that generation away.
 
 | option | why not |

@@ -1,6 +1,6 @@
 # The first weights
 
-> **Later:** Rules 4 [have the cap](bug-23b-newcomers-inflate-weights.md) that this page left out.
+> **Later:** Rules 4 [have the cap](bugs/23b-newcomers-inflate-weights.md) that this page left out.
 
 **Decision.** Weights from the genesis, or from another puzzle, are scaled once: by all pace over the weight of the keys that scored. The mean weight is never scaled below the minimum score, and that settlement drops nobody for a small weight. Hosts post their first claim after 30% of the work phase.
 

@@ -12,7 +12,7 @@ that we did not. But for one run near the end, the arguments are from the code a
 | --- | --- |
 | Two old disks with no live majority, or a vouch for an old copy, lose seen verdicts (K46, X2, X3). | Take a verdict that keepers 1, 2 and 3 hold. Put 1 and 2 back to before it, and keep 3 down. The four that run now hold exactly what they would hold had the verdict never been made, and in that world they must go on, or one dead keeper stops the record for good. Waiting for all five trades this loss for that stop. The other half of K46, a missing segment taken for a torn tail, was [a bug and is fixed](README.md#bugs) as 8. |
 | A returned majority waits for a fourth disk (K48, X1). | It is the same argument with one old disk: three that return cannot tell it from a sound return. Either they wait, or one restored snapshot loses verdicts. |
-| A first keeper's whole disk from when it was alone serves until another keeper reaches it. | Nothing on that disk knows of the others, so it is a sound lone keeper's in every bit. It listens for 2 s first, [9b](bug-09b-old-disk-restarted-at-once.md). To wait for longer only moves the line, and to wait for good stops every network of one keeper. |
+| A first keeper's whole disk from when it was alone serves until another keeper reaches it. | Nothing on that disk knows of the others, so it is a sound lone keeper's in every bit. It listens for 2 s first, [9b](bugs/09b-old-disk-restarted-at-once.md). To wait for longer only moves the line, and to wait for good stops every network of one keeper. |
 | Disks that lie about fsync and lose power together, or a lone keeper's disk, lose the last entries (K47, X6). | No bit of those entries exists on any keeper afterwards. A host's signed receipt proves the loss, and that is all that can be done with no copy. |
 | Three lost disks lose what came after the backup (K24, X4, X5). | An entry is on three disks when it is acknowledged. Whatever the number, losing that many loses it. What can be fixed is what the loss does to money afterwards, and bugs 15 and 17 are about that. |
 | Three disks replaced in one epoch, each before the last is ready, lose proofs (X8). | Likewise: a proof has three holders. Since bug 7 a keeper is not ready until it has fetched its own, so the operator is told to wait. |
@@ -23,10 +23,10 @@ that we did not. But for one run near the end, the arguments are from the code a
 | A ballot that a keeper holds up across the deadline, with no word of a backlog logged, can find the epoch settled and lose its pay. | Pause the keeper that has just taken it. The other four hold what they would hold had that validator been silent. In that world they must settle, or one dead keeper or silent host stops the record, and settled pay is final. A longer wait, in every epoch with a silent slot, only moves the line. The word cannot come sooner, as it goes the ballot's way. The ballot had no receipt, so nothing acknowledged is lost. |
 | A thief with the operator's key who replaces it first owns the network, and hosts that it led away never hear otherwise (K13, K14). | With the key, the thief can sign all that the operator can. A host that hears only the thief sees a valid history. Only another channel, a new network file, tells them apart. |
 | A majority of clocks that jump ahead close windows early (X10). | Those clocks are the only time there is. It counts as an outage, so duties are excused. |
-| With nearly half of the weight absent when the weights are scaled, a cartel can shrink the table. | Its token claims beside a few honest hosts write the same log as an honest half beside a few fast ones. [A rule only chooses how few it believes](bug-new-one-small-key-raises-the-floor.md). |
+| With nearly half of the weight absent when the weights are scaled, a cartel can shrink the table. | Its token claims beside a few honest hosts write the same log as an honest half beside a few fast ones. [A rule only chooses how few it believes](bugs/one-small-key-raises-the-floor.md). |
 | Old epochs keep their old rules (X38). | They are settled, and a verdict may not change. |
 | Keepers that are short of cores start the next epoch late (K20, X14, X15, X63), and outages stretch a phase (X16). | With silent validators the samples have to be run by someone. The alternatives are to accept unchecked claims or to drop honest ones. Nothing is lost and no answer is wrong. |
-| Keepers that are too small for their network lose some hosts their pay (K3). | Each post costs a keeper some work, so for any keeper there is a network that it cannot serve in time. The epoch can wait or go on without those posts. It [waits for openings and votes](bug-27e-keepers-that-slow-down.md), but only so long, since one slow keeper could otherwise hold it for good. The seal does not wait for a queue, which anyone can fill with claims. [Below](#the-goal-of-54000-openings) is the run that this came from. |
+| Keepers that are too small for their network lose some hosts their pay (K3). | Each post costs a keeper some work, so for any keeper there is a network that it cannot serve in time. The epoch can wait or go on without those posts. It [waits for openings and votes](bugs/27e-keepers-that-slow-down.md), but only so long, since one slow keeper could otherwise hold it for good. The seal does not wait for a queue, which anyone can fill with claims. [Below](#the-goal-of-54000-openings) is the run that this came from. |
 
 ## A fix exists, and we did not make it
 
@@ -34,7 +34,7 @@ Each needs a theft, a lying keeper or an attacker with over half the weight, whi
 
 | limit | the fix, and why not |
 | --- | --- |
-| Keepers are trusted not to lie (K49). | A Byzantine log, with every keeper checking every claim, opening and ballot, and two running every sample. The first design chose crash faults. A [false brief](bug-11-a-false-brief.md) burns nothing, and every keeper [checks orders and goodbyes](bug-new-one-keeper-forges-an-order.md), so no one keeper can take funds or change the keepers. |
+| Keepers are trusted not to lie (K49). | A Byzantine log, with every keeper checking every claim, opening and ballot, and two running every sample. The first design chose crash faults. A [false brief](bugs/11-a-false-brief.md) burns nothing, and every keeper [checks orders and goodbyes](bugs/one-keeper-forges-an-order.md), so no one keeper can take funds or change the keepers. |
 | A majority of old shares makes every later seed (K52, X31). | A new group key at each change of keepers. Proofs of outcomes are checked against the one key of the genesis, so each would need a chain of keys, in both verifiers and every client. Old shares are overwritten, so this takes a thief on a majority of machines, who could as well read the seeds there. |
 | An owner's key cannot be replaced, nor a lost operator's key (K13). | A second, recovery key. That is a feature, and one more key to steal. |
 | Second committees help an attacker with over half the weight (K21). | `escalation_slots` of 0 removes them, and keepers then run those samples. Below half, where the promise holds, they are within the stated odds. |
@@ -52,7 +52,7 @@ Each needs a theft, a lying keeper or an attacker with over half the weight, whi
 | at most 500 committed entries wait to be applied | met, with 220 | Keepers do not collapse under their clients, which was the bug. |
 | 54,000 claims are opened | **missed**, with 26,717 | How fast that machine is: 740 openings a second, where the goal takes 1,500. |
 
-The case stops at the midpoint, where nothing is lost yet: an opening after it costs its host nothing. What such hosts did lose was [bug 27d](bug-27d-overload.md), whose fix has tests of its own.
+The case stops at the midpoint, where nothing is lost yet: an opening after it costs its host nothing. What such hosts did lose was [bug 27d](bugs/27d-overload.md), whose fix has tests of its own.
 So we count the miss as a limit of capacity, and it has no test that is expected to fail. The run has never been profiled, so some of its time may be waste. Nor has it been played to its end since keepers began to report a backlog.
 
 ## The limits set aside at 42241152

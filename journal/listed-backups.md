@@ -4,7 +4,7 @@
 
 Keepers listed backups on their own word, and the record kept the furthest word on each. Three rounds of patches followed: a placeholder
 with ID 0, an open or closed list, and a side protocol in which a keeper asked two others what they had seen. Three known issues stayed:
-one keeper could invent a backup, release a payment early, or spoil a backup that it fed. [The last try](bug-82a-a-backup-deleted-its-only-copies.md#a-faulty-feeder)
+one keeper could invent a backup, release a payment early, or spoil a backup that it fed. [The last try](bugs/82a-a-backup-deleted-its-only-copies.md#a-faulty-feeder)
 argued that no rule can tell a lone feeder from a liar. That is true, and is the reason to ask the operator.
 
 Reading the feeder showed a fourth fault, which no test had. A keeper compared only the *last* entry of the backup's log with its own. So a faulty
@@ -47,7 +47,7 @@ used to ask two others. That costs time during an upgrade, and no order.
 
 ## How far a copy reaches
 
-[Files and time cannot tell](bug-83c-a-stale-copy-founded-a-network.md#the-last-20-s) a copy of the last seconds from the backup. An earlier try demanded
+[Files and time cannot tell](bugs/83c-a-stale-copy-founded-a-network.md#the-last-20-s) a copy of the last seconds from the backup. An earlier try demanded
 the last order's ID, and lost because the flag had no default. `init` now takes evidence when there is some: the payouts' receipts, which are
 what a lost debit would pay twice, and any IDs that the operator names. It prints the entry, the time and the last orders, and says if it checked nothing.
 `--ended` stays, since it alone refuses last night's copy when no flag is given. The manual took that time from alerts, which fire minutes late, so

@@ -4,7 +4,7 @@
 
 ## The problem
 
-Each keeper stored the deals that it was first shown, and gave them to others. [Three rounds](bug-89c-a-bad-dealer-among-four.md) [of patches](bug-new-twin-deals-and-false-complaints.md) left four known issues.
+Each keeper stored the deals that it was first shown, and gave them to others. [Three rounds](bugs/89c-a-bad-dealer-among-four.md) [of patches](bugs/twin-deals-and-false-complaints.md) left four known issues.
 
 | one faulty keeper could | because |
 | --- | --- |
@@ -42,7 +42,7 @@ Nothing here depends on how the log is ordered. When a roster comes into force, 
 - **No change of keepers under earlier rules.** Serving those would have kept the old path and its bugs. Activation needs two keepers of three, or four of five, so one dead keeper does not block it. With more, the earlier release must remove them first.
 - **A roster from before rules 7 has no deals on the record.** Its keepers have their own copies. One that has lost its share and its copy, or that has not joined yet, needs the file from another keeper.
 
-A lone keeper still stores the handover that it confirms. It is the only dealer, and that file is [what lets it start alone](bug-25c-lone-keeper-restart.md).
+A lone keeper still stores the handover that it confirms. It is the only dealer, and that file is [what lets it start alone](bugs/25c-lone-keeper-restart.md).
 
 ## Tests
 

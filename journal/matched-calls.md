@@ -43,7 +43,7 @@ In the tournament every claim of a cartel is opened past the midpoint and called
 So the cure works, and is one line. Nobody else lost pay either way, and no epoch was longer. We left it out for what it does to honest hosts.
 
 - **Keepers race the committee on purpose,** so that both finish together. Most called claims are thus accepted before many honest slots have voted. To owe those is to have hosts run 64 copies of samples that are already covered, and keepers log the votes, on the very day that both are short of time.
-- **It has been tried.** Rules 4 owed every timely call. A host that restarted when it was told that it could [was paid for 113 of 1,576 slots](bug-21a-second-deadline.md), and the mend held each such epoch five minutes longer.
+- **It has been tried.** Rules 4 owed every timely call. A host that restarted when it was told that it could [was paid for 113 of 1,576 slots](bugs/21a-second-deadline.md), and the mend held each such epoch five minutes longer.
 - **A faulty keeper would get a lever on pay.** It can still double the calls, and choose the claims.
 - **Owing the slots of a claim that missed the first deadline** is the same on a smaller scale: the slot's own deadline is the second.
 

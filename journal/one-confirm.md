@@ -18,7 +18,7 @@ They nested, so their waits added up. With one liar and two hung keepers, a look
 ## The design
 
 1. Ask as any call does. That finds servers which the network file lacks, and has a post logged once. An answer that proves itself ends the call here, with no goroutine.
-2. Ask one more keeper, and then a third. Answers of different entries are [aligned](bug-96g-answers-as-of-one-entry.md).
+2. Ask one more keeper, and then a third. Answers of different entries are [aligned](bugs/96g-answers-as-of-one-entry.md).
 3. If a turn is 0.5 s late or fails, ask all by name.
 4. After 3 s more, take one keeper's word if the need allows it, or have one carry the question to the others.
 

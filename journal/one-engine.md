@@ -4,7 +4,7 @@
 
 ## The problem
 
-Since [bug 1b](bug-01b-one-engines-word.md), every sample of a module ran in the compiler and the interpreter, at about 25 times the cost of a unit. On `scenarios/module-checks.toml` the verdict's p99 went from 4 s to 75 s, and keepers ran 99% of the samples, so committees added nothing. A runner did not help.
+Since [bug 1b](bugs/01b-one-engines-word.md), every sample of a module ran in the compiler and the interpreter, at about 25 times the cost of a unit. On `scenarios/module-checks.toml` the verdict's p99 went from 4 s to 75 s, and keepers ran 99% of the samples, so committees added nothing. A runner did not help.
 
 ## The design
 

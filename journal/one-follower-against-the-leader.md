@@ -29,7 +29,7 @@ The unchanged engine then failed 5 of 3,000 schedules, all for the first cause b
 | Serve, and call that ready | Built first. A link that is truly broken then showed only in a log, and the case `short_one_way_cuts` waits for a keeper to report it. |
 | **Serve through the others, and say so** | A faulty leader can still make one keeper fail `/readyz`, with a reason that points at the leader. No client or relay goes by that. |
 
-The rule that such a follower lags came from [Raft](bug-27b-ready-but-cut-off.md), where a post needed the link. Now the others pass its batches on after 0.5 s, votes come from all, and a read asks no leader.
+The rule that such a follower lags came from [Raft](bugs/27b-ready-but-cut-off.md), where a post needed the link. Now the others pass its batches on after 0.5 s, votes come from all, and a read asks no leader.
 
 **What it costs.** Behind a link to the leader that is truly broken, hosts used to be sent elsewhere after 4 s. They now stay, and a commit and a read together take up to 1.5 s in virtual time. A leader that drips still costs its victim one wait of up to 8 s in ten minutes, if no commit is known meanwhile.
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-An urgent post passed five layers: the host's retry, standbys, failover, a race of hedges, and redials. Each had its own clock and its own memory of who had failed. A model that reviewed the design counted 37 statements that moved, avoided or demoted a server. Only the hedge's times were pure, so the rest could be tested only through TLS and goroutines, one case at a time. The bound on a post's wait had been [patched into three of the layers](bug-102-waits-without-a-deadline.md).
+An urgent post passed five layers: the host's retry, standbys, failover, a race of hedges, and redials. Each had its own clock and its own memory of who had failed. A model that reviewed the design counted 37 statements that moved, avoided or demoted a server. Only the hedge's times were pure, so the rest could be tested only through TLS and goroutines, one case at a time. The bound on a post's wait had been [patched into three of the layers](bugs/102-waits-without-a-deadline.md).
 
 ## The design
 

@@ -1,6 +1,6 @@
 # What the operator types and imports
 
-> **Later:** A row that can be read in two ways now needs [a control total](bug-62-control-totals.md).
+> **Later:** A row that can be read in two ways now needs [a control total](bugs/62-control-totals.md).
 
 ## Totals rows
 
@@ -13,7 +13,7 @@ A sheet's last row, `Summe;3000`, became a host with half the weight, because on
 | | 20 | 0.00% | 9.9% | 86% |
 | log-normal | 3 to 20 | 0.00% | 0.00% | 0.00% |
 
-Looking for subtotals by their sums alone would refuse most sheets of round numbers. So a subtotal, or a total at the top, is refused only if its name also has a word for "total". One under an unknown label is refused if it is [named unlike the rows above it](bug-20d-subtotal-becomes-a-host.md).
+Looking for subtotals by their sums alone would refuse most sheets of round numbers. So a subtotal, or a total at the top, is refused only if its name also has a word for "total". One under an unknown label is refused if it is [named unlike the rows above it](bugs/20d-subtotal-becomes-a-host.md).
 
 The chosen rule does refuse the trial sheet 1,000, 2,000, 3,000. One of our own tests had 10, 20, 30, and had to change. The message says to give the key or move the row, which is cheap beside a network founded on a wrong table. `assay committee` and scenarios hold no money and promise that order does not matter, so they apply only the rules with labels.
 

@@ -1,7 +1,7 @@
 # Cutoffs: how an order stops being good
 
 Anyone who has seen a signed order can send it again for 1,440 epochs: a delayed first try, a relay, or a reader of an export.
-Bugs [13](bug-13a-refused-order-carried-out.md) and [14](bug-14-old-order-undoes-a-later-one.md) both follow.
+Bugs [13](bugs/13a-refused-order-carried-out.md) and [14](bugs/14-old-order-undoes-a-later-one.md) both follow.
 
 | option | what is wrong with it |
 | --- | --- |

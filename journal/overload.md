@@ -93,5 +93,5 @@ So the keepers served, and the hosts' machine was in effect down. That costs pay
 
 **Seed 5 had not ended at 360 s** in `assay soak --runs 8 --market --customers --grants --bucket`. We had guessed that its epochs' random starts were the reason, which was wrong.
 Played twice more, it took 202 and 211 s with no stall: seven epochs of 18 s, 35 s for outages, and 30 to 45 s of draws.
-The eight schedules [reserve](bug-new-the-soak-ran-out-of-files.md) more open files than the 20,000 that there are. In a replay of the start, five began within 14 s, and the other three had not begun after 75 s.
+The eight schedules [reserve](bugs/the-soak-ran-out-of-files.md) more open files than the 20,000 that there are. In a replay of the start, five began within 14 s, and the other three had not begun after 75 s.
 Those must wait for a whole schedule to end, and chance picks them, so eight take about 400 s. The first run noted no starting times, so that seed 5 was among them is an inference. A process for each seed avoids the wait, and plays the same schedules.

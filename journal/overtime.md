@@ -25,7 +25,7 @@ One wrong turn: a keeper's word that it had not served used up its turn, so its 
 **Two restarts stay,** at most three times an epoch.
 
 - If most keepers fail within a tick of the challenge, some hosts have it and some do not. A fast host that heard late and a slower one that heard at once make the same claim. So any rule underpays the first or overpays the second, and only a new challenge is fair. It discards at most 5 s of served time. Letting hosts choose between two challenges would pay one machine under both.
-- Added time pays a second key. A machine claims at the usual seal under one, and spends the added time `d` under another, which gains `d / (W + d)`. The pair looks like one host that stopped and one that is slow. With many keys the gain is `ln(1 + d / W)`: 69% for an outage as long as the phase, and 195% for an hour's. A restart bounds `d`. Pacing all claims by the whole phase would end the gain, and bring back [bug 21c](bug-21c-capped-pace.md) for every host that cannot raise in added time.
+- Added time pays a second key. A machine claims at the usual seal under one, and spends the added time `d` under another, which gains `d / (W + d)`. The pair looks like one host that stopped and one that is slow. With many keys the gain is `ln(1 + d / W)`: 69% for an outage as long as the phase, and 195% for an hour's. A restart bounds `d`. Pacing all claims by the whole phase would end the gain, and bring back [bug 21c](bugs/21c-capped-pace.md) for every host that cannot raise in added time.
 
 An outage that ends well before the seal need not move it at all, since work needs no keeper. That would leave the second key only outages near the seal. It is not built.
 

@@ -22,7 +22,7 @@ All were compared on paper, against a market of 100,000 hosts.
 
 Those payouts use 50% of it, and 100,000 deposits that each open an account 65%. A larger market grants more keys. `AssayGrantNearLimit` fires at 80%.
 
-**The bound is loose for a small market.** A thief can still add about 300,000 IDs or accounts a day, or some 55 MB with the longest names. That is the price of a default which a large market never meets. [Rules 6 give each grant its own](bug-99f-a-limited-key-takes-ids.md).
+**The bound is loose for a small market.** A thief can still add about 300,000 IDs or accounts a day, or some 55 MB with the longest names. That is the price of a default which a large market never meets. [Rules 6 give each grant its own](bugs/99f-a-limited-key-takes-ids.md).
 
 ## Refusing without logging
 

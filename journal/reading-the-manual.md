@@ -29,7 +29,7 @@ Each sentence of the README and of seven pages at `6be6c20` that no longer stand
 | A claim with no place is refunded, and earns nothing. | the protocol, which alone still said it | hosts |
 | A host whose compiler gets its own sample wrong loses the claim. | `checkOwn` in `internal/host` | benchmarks |
 | A host runs no more copies of a runner than it has cores. | `internal/host/session.go` | benchmarks |
-| Some split numbers and subtotals pass an import unseen. | [bug 62](bug-62-control-totals.md) | operations |
+| Some split numbers and subtotals pass an import unseen. | [bug 62](bugs/62-control-totals.md) | operations |
 | Lost orders that are repeated in another order can pay earnings twice. | A plain debit takes earnings first, and [a network with no backup](backup-before-money.md) still pays. | operations |
 | A leaked key signs again if its replacement was lost. | the same page | operations |
 | A refounded network serves no old epoch. | It counts epochs from 1. | operations |
@@ -47,4 +47,4 @@ The two programs' commands, flags and defaults were compared, and so were their 
 
 Those of earlier versions [moved here](figures-of-versions-3-and-4.md). Two sums had been made with the old interpreter's speed: a module's average sample takes 1.1 units, not 1.4, and a host's checks 1.4 s, not 2.
 
-`bench/timing` had been broken since [a debit that may undo a credit](bug-65-safe-orders.md) needs a flag, and a long list of keyless hosts [a total](bug-62-control-totals.md). No test runs it.
+`bench/timing` had been broken since [a debit that may undo a credit](bugs/65-safe-orders.md) needs a flag, and a long list of keyless hosts [a total](bugs/62-control-totals.md). No test runs it.

@@ -56,7 +56,7 @@ So relays add about 0.085 ms a host to the 0.45 ms that keepers need, nearly all
 
 **The feed.** A claim is 34 bytes as a key and a score. For a million claims and 64 relays that is 2.2 GB, just when 6.6 GB of openings need the same links. The first version sent that. Now the table's keys go when the epoch opens, and a claim is a step in rows and a score: about 3 bytes by its encoding. What each claim needs is five bits, of which only changed bytes are sent.
 
-**The list is beside the log.** In the log it would change the rules, the checkpoint and the second verifier, for something that no outcome depends on. A signed list with a generation needs no order among keepers. Relays bring it to keepers that have missed it. Both proved wrong: see [how keepers pass it on](bug-28a-keepers-lack-the-list-of-relays.md), and [how changes are ordered](bug-28b-changes-of-relays-overlap.md).
+**The list is beside the log.** In the log it would change the rules, the checkpoint and the second verifier, for something that no outcome depends on. A signed list with a generation needs no order among keepers. Relays bring it to keepers that have missed it. Both proved wrong: see [how keepers pass it on](bugs/28a-keepers-lack-the-list-of-relays.md), and [how changes are ordered](bugs/28b-changes-of-relays-overlap.md).
 
 ## Faults
 

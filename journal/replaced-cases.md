@@ -1,6 +1,6 @@
 # The finders' cases that no longer pass
 
-Many of the tests that this page calls looser have since been [restored](bug-108-loosened-tests.md).
+Many of the tests that this page calls looser have since been [restored](bugs/108-loosened-tests.md).
 
 Each bug of 12f23fd came with cases: 154 scripts, outside this repository, that play it on the real programs. Seven fail every time at 9181ff8.
 Five take a step that a fix has changed, one cannot see a process end, and one shows a limit.
@@ -10,26 +10,26 @@ same verdict. All six copies passed on their first run. It also read each test b
 
 | bug, case | why it fails | the copy | the tests that count in its place |
 | --- | --- | --- | --- |
-| [15](bug-15a-payout-takes-deposits.md), `adoption_in_a_payout_pays_twice` | It adopts a host that has an account, which now [needs an approval](bug-44-stolen-key-adopts-a-host.md). | With `assay approve`, the bank pays 39,025 of 39,220 earned. | `TestAHostThatIsAdoptedBetweenAPayoutsFileAndItsDebitIsPaidOnce` in `deploy` adopts between the file and the debit. It wants the bank's sum to equal the earnings, where the case allows less. |
-| [15](bug-15b-payout-across-a-refounding.md), `payout_twice_across_a_refounding` | It follows the old procedure: the debit again with a new receipt file, and the lost rewards as a deposit. That still pays 107,855 for 78,440. The bug's page says why the procedure had to change. | With the first receipt and `credit --earnings`, the bank pays 78,440. | The same test, which also checks the deposits, and `TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt` in `cmd/assay`. |
-| [17](bug-17-earnings-forgotten.md), `adoption_wipes_unpaid_earnings` | It lacks the approval. | With it, all 48,830 are listed. | `TestEarningsOutlastAnAdoptionAndAnyFunding` in `internal/ledger` also adopts with an allowance above the host's funds. It wants the exact sum, where the case allows more. |
-| [17](bug-17b-earnings-from-before-the-upgrade.md), `upgrade_forgets_unpaid_earnings` | It starts a held epoch with a later hold, which is [now refused](bug-new-later-hold.md). | With `assay release` first, all 68,635 are listed. | `TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce` in `internal/lab/upgrade` holds the list against the statements, on the files of two releases, and then pays it. |
-| [18](bug-18b-short-name-of-two-machines.md), `owner_fund_hits_the_wrong_machine` | It lacks the approval. | With it, the name is refused and neither machine changes. | `TestAShortNameThatFitsTwoMachinesIsRefused` in `cmd/assay` has the same two machines. It wants the refusal, where the case also allows the exact name to win. |
-| [32](bug-32-hung-disk-never-exits.md), `hung_disk_never_exits` | `strace` holds the delayed thread, so the keeper that has exited is never reaped. | With the exit read from `/proc`, the code is 1 after 320 s. | `TestRunnerReturnsAfterFiveMinutesThoughItsSyncStillHangs` in `internal/consensus/replica` has the case's six minutes. `TestAKeeperThatFailsEndsThoughAWriteStillHangs` in `internal/keeper` takes a failure out of the keeper, and `TestARunningKeeperWhoseDiskFailsExitsWith1` in `cmd/assay` out of the process. |
-| [36](bug-36-restart-called-needless-committees.md), `k20_half_silent_makes_the_next_epoch_late` | Three keepers on one busy core cannot run 117 samples of each claim within the period. This is [a limit](limits-that-stay.md). | None. | None is as strict. `TestWithHalfSilentKeepersFinishWithinThePeriodAt200000Claims` in `internal/lab/tournament` pins where the limit lies: 200,000 claims fit. That 300,000 do not is `TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores`, which [checkers](checkers.md#the-known-issue-stays) remedy. |
+| [15](bugs/15a-payout-takes-deposits.md), `adoption_in_a_payout_pays_twice` | It adopts a host that has an account, which now [needs an approval](bugs/44-stolen-key-adopts-a-host.md). | With `assay approve`, the bank pays 39,025 of 39,220 earned. | `TestAHostThatIsAdoptedBetweenAPayoutsFileAndItsDebitIsPaidOnce` in `deploy` adopts between the file and the debit. It wants the bank's sum to equal the earnings, where the case allows less. |
+| [15](bugs/15b-payout-across-a-refounding.md), `payout_twice_across_a_refounding` | It follows the old procedure: the debit again with a new receipt file, and the lost rewards as a deposit. That still pays 107,855 for 78,440. The bug's page says why the procedure had to change. | With the first receipt and `credit --earnings`, the bank pays 78,440. | The same test, which also checks the deposits, and `TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt` in `cmd/assay`. |
+| [17](bugs/17-earnings-forgotten.md), `adoption_wipes_unpaid_earnings` | It lacks the approval. | With it, all 48,830 are listed. | `TestEarningsOutlastAnAdoptionAndAnyFunding` in `internal/ledger` also adopts with an allowance above the host's funds. It wants the exact sum, where the case allows more. |
+| [17](bugs/17b-earnings-from-before-the-upgrade.md), `upgrade_forgets_unpaid_earnings` | It starts a held epoch with a later hold, which is [now refused](bugs/later-hold.md). | With `assay release` first, all 68,635 are listed. | `TestEarningsThatEarlierRulesForgotAreListedAndPaidOnce` in `internal/lab/upgrade` holds the list against the statements, on the files of two releases, and then pays it. |
+| [18](bugs/18b-short-name-of-two-machines.md), `owner_fund_hits_the_wrong_machine` | It lacks the approval. | With it, the name is refused and neither machine changes. | `TestAShortNameThatFitsTwoMachinesIsRefused` in `cmd/assay` has the same two machines. It wants the refusal, where the case also allows the exact name to win. |
+| [32](bugs/32-hung-disk-never-exits.md), `hung_disk_never_exits` | `strace` holds the delayed thread, so the keeper that has exited is never reaped. | With the exit read from `/proc`, the code is 1 after 320 s. | `TestRunnerReturnsAfterFiveMinutesThoughItsSyncStillHangs` in `internal/consensus/replica` has the case's six minutes. `TestAKeeperThatFailsEndsThoughAWriteStillHangs` in `internal/keeper` takes a failure out of the keeper, and `TestARunningKeeperWhoseDiskFailsExitsWith1` in `cmd/assay` out of the process. |
+| [36](bugs/36-restart-called-needless-committees.md), `k20_half_silent_makes_the_next_epoch_late` | Three keepers on one busy core cannot run 117 samples of each claim within the period. This is [a limit](limits-that-stay.md). | None. | None is as strict. `TestWithHalfSilentKeepersFinishWithinThePeriodAt200000Claims` in `internal/lab/tournament` pins where the limit lies: 200,000 claims fit. That 300,000 do not is `TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores`, which [checkers](checkers.md#the-known-issue-stays) remedy. |
 
 **What the comparison found.** The case of bug 32 wants the exit code 1, and no test checked the code of a keeper that halts while it runs. The last test of that row is new, and fails if the code is changed.
 
-**A case that depends on the machine.** `claim_not_repeated_after_funds_return`, of [bug 50](bug-50a-no-claim-after-funds-return.md), failed in the same run, at a load of about 200 on 32 cores.
+**A case that depends on the machine.** `claim_not_repeated_after_funds_return`, of [bug 50](bugs/50a-no-claim-after-funds-return.md), failed in the same run, at a load of about 200 on 32 cores.
 The host did claim again, which is the fix, but the claim was abandoned. The case leaves 3 s to open it, and at its cost the host's check of its own samples took about 2 s of those at a load of 120 to 160.
 The same row comes back, for the host with no debit too, if both hosts share a core with a busy loop after the seal.
 
 **Controls.** Each case also runs without its trigger. Those of the four cases that lack an approval or a release fail at the same step. So does that of
-`operator_key_gets_the_group_key_off_the_record`: it asks for shares with no order, which [the fix](bug-37-group-key-off-the-record.md) refuses even for a sound roster.
+`operator_key_gets_the_group_key_off_the_record`: it asks for shares with no order, which [the fix](bugs/37-group-key-off-the-record.md) refuses even for a sound roster.
 `TestManyProposalsThatEachAddAKeeperAreRecordedAndMakeNoSignature` has such a roster dealt after its order.
 
 Two cases fill a log with orders of 10,000 rows, and come near their time limits on a busy machine: `known_k46_missing_newest_segment` and `deaf_follower_pins_the_log`.
-Both passed, the second in 179 and 199 s of its 200, and both controls once ran out of time. That control took 132 s at 12f23fd. Such an order costs a keeper 0.18 s of CPU, against 0.10 s at 12f23fd, mostly as it now [checks the keys again](bug-new-one-keeper-forges-an-order.md).
+Both passed, the second in 179 and 199 s of its 200, and both controls once ran out of time. That control took 132 s at 12f23fd. Such an order costs a keeper 0.18 s of CPU, against 0.10 s at 12f23fd, mostly as it now [checks the keys again](bugs/one-keeper-forges-an-order.md).
 
 ## A second reading of the later changes to tests
 
@@ -46,7 +46,7 @@ A model that wrote none of them read each change to an existing test or rig from
 | The soak reserves open files (075ebc8) | Schedules, seeds and bars are the same, but fewer starts overlap, so the load is lighter. With 20,000 files, seeds 1 to 8 began three at once, and all eight were under way after 58 s. They took at most 6,526 files in samples 4 s apart. `--load` adds load. |
 
 In that soak, at a load of 260 to 590 on 32 cores, all eight kept every promise, and seven passed. Seed 7 failed: 187 honest claims missed the seal of epoch 1, and nobody was punished.
-Claims had almost stopped a second before its first fault. Our first guess was one starved process of hosts, but three of the four logged late claims. It may be [the starved keeper](bug-new-a-starved-keeper-held-claims.md), which we have not shown. One replay of that seed alone, at a load of about 300, passed.
+Claims had almost stopped a second before its first fault. Our first guess was one starved process of hosts, but three of the four logged late claims. It may be [the starved keeper](bugs/a-starved-keeper-held-claims.md), which we have not shown. One replay of that seed alone, at a load of about 300, passed.
 
 Later changes were each read by a model that did not write them. Only the first was also run by its reader.
 
@@ -85,7 +85,7 @@ the old one and the test of the false alarm give a host the same evidence. No pa
 | `TestARunnerThatMakesUpFailedUnitsIsBlamedInPlaceOfTheModule` gets its zeros from the plan's puzzle | It wrote them into an answer that the host had taken, which relied on requests of one unit and a shared buffer. The share of zeros and the checks are the same. |
 | `TestWorkFillsEveryCoreAndADevice` counts the units of all 8 s | It read the last step's pace, which a runner no longer has. The bound of 90% is the same. |
 | `TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes` and `TestManyCopiesOfARunnerWorkAndAreNotLate` tell the work how long its phase is | Requests are sized by that. No bound is lower, and most are higher. |
-| `TestHostNoticesItsKeyRunningElsewhereAndStillOpens` and `TestAKeyThatRunsTwiceAlerts` start the twin in epoch 2. `TestAClaimBeyondTheSavedOutputsIsATwin` became `TestARestartedHostSeesATwinByTheNextEpoch`. | Looser by one epoch. In its first, a host sees the same in these as in the false alarm of [bug 77](bug-77-a-hosts-past.md), so no host could pass both. |
+| `TestHostNoticesItsKeyRunningElsewhereAndStillOpens` and `TestAKeyThatRunsTwiceAlerts` start the twin in epoch 2. `TestAClaimBeyondTheSavedOutputsIsATwin` became `TestARestartedHostSeesATwinByTheNextEpoch`. | Looser by one epoch. In its first, a host sees the same in these as in the false alarm of [bug 77](bugs/77-a-hosts-past.md), so no host could pass both. |
 ## Tests changed for signed batches and stripes
 
 A model that wrote none of these read them. All are as strict, with two exceptions. The abandoned honest claim
@@ -256,7 +256,7 @@ A model that wrote none of the changes read the entries above that had no reader
 **The bug.** In schedule 149 the leader flipped a bit, and a sound follower ended a quorum read one entry short. A read's index was sent twice against that, but its round was not, so an earlier round's answer could pass
 for a later one's. Both are now sent twice. The schedule passes, and `TestNoFlippedBitChangesTheRoundOfARead` fails without the check. No wrong clock had a part: the narrowed fault could have found it too, with another seed.
 
-**One loss stays.** Six rows of `TestANumberThatItsCommaSplitsIsRefusedByLine` were deleted with [bug 62](bug-62-control-totals.md), and not listed. All six fail today: `b,RM1,200,70` is read as 200, where 6be6c20 refused it.
+**One loss stays.** Six rows of `TestANumberThatItsCommaSplitsIsRefusedByLine` were deleted with [bug 62](bugs/62-control-totals.md), and not listed. All six fail today: `b,RM1,200,70` is read as 200, where 6be6c20 refused it.
 They cannot come back as they were, since `b,GH200,850,72` has the same shape and must be read. A test now shows that a control total catches each, and that they are refused without one beside a shorter row. The old rows on subtotals are all still refused.
 
 **Not listed, and as strict.** The log's damage tests still flip every byte, and want the same log or a named error. The verifier's disputes and modules play more seeds until every situation has come up, and check each.
@@ -273,9 +273,9 @@ Each copy changes only the step named, and passed on its first run. Another mode
 
 | bug, case | why it fails | the copy | the test that counts in its place |
 | --- | --- | --- | --- |
-| [11](bug-11-a-false-brief.md), `false_brief_burns_honest_bond_unseen` | It adds ballots to a batch, which breaks the keeper's signature. | It signs the batch again. Nothing burns, and both verifiers exit with 1. | `TestAFalseBriefBurnsNothingAndIsReported` wants both, where the case takes either. |
-| [42](bug-42a-who-may-sign.md), `forged_keys_in_first_checkpoint_pass_audit` | Its invented log has no signatures or heartbeats, so it never reaches the seal. | The forger also has two keepers' signing keys. Both verifiers refuse the operator's key, and say that they did not check the host's. | `TestEachForgeryIsCaughtByWhatTheDocsSayAndByNoLess` wants that refusal and that warning by their words. |
-| [13](bug-13a-refused-order-carried-out.md), `refused_debit_is_carried_out_later`, in one run of two | It holds back one retry while another debit takes the funds. A hedge can send two. The debit exited with 0, and the balance shows it taken once and the other debit not at all, which the case's sum leaves out. | It holds back every retry. In three runs of three the debit was refused, and stayed so. | `TestADebitThatKeepersRefusedIsNotCarriedOutWhenItsBytesComeAgain` always delivers the first try late, where the case leaves that to chance. |
+| [11](bugs/11-a-false-brief.md), `false_brief_burns_honest_bond_unseen` | It adds ballots to a batch, which breaks the keeper's signature. | It signs the batch again. Nothing burns, and both verifiers exit with 1. | `TestAFalseBriefBurnsNothingAndIsReported` wants both, where the case takes either. |
+| [42](bugs/42a-who-may-sign.md), `forged_keys_in_first_checkpoint_pass_audit` | Its invented log has no signatures or heartbeats, so it never reaches the seal. | The forger also has two keepers' signing keys. Both verifiers refuse the operator's key, and say that they did not check the host's. | `TestEachForgeryIsCaughtByWhatTheDocsSayAndByNoLess` wants that refusal and that warning by their words. |
+| [13](bugs/13a-refused-order-carried-out.md), `refused_debit_is_carried_out_later`, in one run of two | It holds back one retry while another debit takes the funds. A hedge can send two. The debit exited with 0, and the balance shows it taken once and the other debit not at all, which the case's sum leaves out. | It holds back every retry. In three runs of three the debit was refused, and stayed so. | `TestADebitThatKeepersRefusedIsNotCarriedOutWhenItsBytesComeAgain` always delivers the first try late, where the case leaves that to chance. |
 
 **Two cases pass, but no longer show their bugs.** `settlement_proof_vouches_for_forged_ending` and `verifiers_differ_on_a_ruling_that_does_not_count` also alter a batch, which is now enough to be refused.
 Copies that sign it again passed: the audit lists the ending as unchecked, and both verifiers refuse the ruling.
@@ -321,7 +321,7 @@ A model that did not write them read these. It found the first and third as stri
 
 | test | change |
 | --- | --- |
-| `TestServersWithNoRoomForHostsAlertButNotForAStranger` | The relays of the tests in `deploy` have a limit of 4 GiB, not 1, since it covers the heap of all tests in the process. [The stall](bug-58-leads.md#a-stall-in-a-test-of-version-5) was mended in the server first, and the unchanged test passed. |
+| `TestServersWithNoRoomForHostsAlertButNotForAStranger` | The relays of the tests in `deploy` have a limit of 4 GiB, not 1, since it covers the heap of all tests in the process. [The stall](bugs/58-leads.md#a-stall-in-a-test-of-version-5) was mended in the server first, and the unchanged test passed. |
 | `TestASavedProofSurvivesAPowerCutAtAnyMoment` | Its victim steps a round's gap ahead, not 2 ms, so that its write still begins before the cut. |
 | `TestWithSlackCommandsWaitForOthersButOnlyAfterAnEarlierBatch` | Its rule is gone. `TestPostsWaitForOthersOnlyAfterARoundOfSeveral` holds the new one. |
 
@@ -370,7 +370,7 @@ Its three seeds are no proof of the goal, which 11 of the first 100 miss.
 | `TestARelayNeverSeesOutputs` | A hedge took the opening past the spying relay. | Every liar's client is confined to it until it has lied, as one test's already was. |
 | `TestAKeeperThatHangsNearTheSealCostsAHostLittle` | Two posts now share the mock's flag. | The flag is atomic. |
 | `TestHostsLoseNothingWhenARelayAndAKeeperStop` | By its log, the last ballot settled the epoch while one keeper took a snapshot, and the ballot's answer was "too late". | The helpers that vote take that answer only if the settled payout has all the host's slots. |
-| `TestKeeperThatLagsRefusesACallThatIsInsideAHungRead` | Keeper 3 was still copying the epoch from keeper 1 when the test hung keeper 1's disk, so two of three were out. | It first waits until all three have the epoch. The stall that it showed was [a bug](bug-new-a-refill-waited-for-a-hung-disk.md), and has its own test. |
+| `TestKeeperThatLagsRefusesACallThatIsInsideAHungRead` | Keeper 3 was still copying the epoch from keeper 1 when the test hung keeper 1's disk, so two of three were out. | It first waits until all three have the epoch. The stall that it showed was [a bug](bugs/a-refill-waited-for-a-hung-disk.md), and has its own test. |
 | three keepers' tests, on an overloaded machine | The helper that makes a ballot asked the leader only once. | It asks again while the leader is unavailable. |
 
 The race detector's tests of whole keepers now run before the fault check and the planted bugs, and not beside them, a third as many at once.
@@ -563,7 +563,7 @@ By reading alone, it found no lost promise or memory fault in the raw sockets, g
 
 ## A second reading of the changes since 42241152
 
-A model that wrote none of them read each change to an existing test, rig or checker, up to baf4e61c. That covers [the restored tests](bug-108-loosened-tests.md).
+A model that wrote none of them read each change to an existing test, rig or checker, up to baf4e61c. That covers [the restored tests](bugs/108-loosened-tests.md).
 
 **Looser, and now restored.** Each passed on its first run.
 
@@ -579,9 +579,9 @@ A model that wrote none of them read each change to an existing test, rig or che
 
 | test | how |
 | --- | --- |
-| `TestOneFaultyNewcomerForksNoKeeperThatIsCutOffWithIt` | **It passed, and is now a known issue.** [The fix of a stall](bug-90b-a-missed-removal.md) brought this fork in. The stall took only ordinary faults, and the fork takes a faulty successor and a cut. A fix for both is left to try. |
+| `TestOneFaultyNewcomerForksNoKeeperThatIsCutOffWithIt` | **It passed, and is now a known issue.** [The fix of a stall](bugs/90b-a-missed-removal.md) brought this fork in. The stall took only ordinary faults, and the fork takes a faulty successor and a cut. A fix for both is left to try. |
 | `TestAColdStartCostsOnlyTheTimeToConnect` | It is new, and looser than the test that it stands for. Its limit was chosen after the loss was seen. |
-| That doubling, at 49.9% | **The old check fails,** at 57.1% of the weight against 54.1%, and became a known issue. [Another bound](bug-108-loosened-tests.md#two-more-from-this-round) came later. |
+| That doubling, at 49.9% | **The old check fails,** at 57.1% of the weight against 54.1%, and became a known issue. [Another bound](bugs/108-loosened-tests.md#two-more-from-this-round) came later. |
 | The ledger's other tests | Most run only under rules 6. Four of five simulated schedules start under rules 5. |
 | `TestAnInstructionIsNotReplayedOnAnAccountThatIsOpenedAgain` | It replays no address, since under rules 6 an address keeps its account open. |
 | `TestALowerDelayCutsEveryWaitToItselfAndNoFurther` | A granted key debits, since the operator's debit now ends the hold. |
@@ -637,7 +637,7 @@ A model that wrote none of them read each change to an existing test, checker, r
 | `checkLuckyWeight` | It bounds the mean share, where the old check bounded the peak. That one stays a known issue. |
 | Instructions in the ledger's tests and the simulation | Under rules 6 they are all dated. Two tests and the verifier's invented markets play undated ones. |
 | `TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork` | It is stricter for seed 72. But CI plays none of seeds 51, 56 and 62, which lost pay. |
-| L21, L23, L24 and L41 of [bug 108](bug-108-loosened-tests.md) | They are tighter than at 66e0f594, and still looser than at first, as their rows say. L15's full scenario was not played. |
+| L21, L23, L24 and L41 of [bug 108](bugs/108-loosened-tests.md) | They are tighter than at 66e0f594, and still looser than at first, as their rows say. L15's full scenario was not played. |
 | L33 | The reader ran both cases once. `slow_follower_stalls_the_log` passed. `deaf_follower_pins_the_log` ran out of its 200 s on four cores, so a test in virtual time still stands for it. |
 
 **As strict, or stricter.**
@@ -679,7 +679,7 @@ One run of `peaks` failed: a sound order was refused. It debited 139 from a host
 
 - **The amounts: the test was wrong, and its replacement is as strict.** `checkMarked` refuses such a debit on purpose, and the changelog said so before that run. The pace, the odds, the overdrafts and the racing copies are the same, and any refusal of a sound order still fails. Only the parity is new. No fault run plays that refusal now; `TestUndoingACreditLeavesTheAccountAsItWas` does, without faults.
 - **No other order of the rig can meet the rule.** Only `newOrder` credits a host, the rig's hosts have no owner, and an overdraft exceeds every credit. Payouts set `skip_short`, which is exempt. The debits of 1, the thief's too, are from the source, which has no earnings and a last credit of 999,999,999.
-- **`TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands` (40c4a727): as strict, for a changed rule.** The old test wanted a second goodbye to end an allowance. That goodbye has the bytes of a stalled copy, so the test required [the bug](bug-91u-a-goodbyes-copy.md). The new one wants exact funds in both orders. A second goodbye that is meant now succeeds and leaves the allowance, though `docs/api-posts.md` says with no exception that a goodbye ends it.
+- **`TestTheLaterOfAFirstGoodbyeAndAnAllowanceStands` (40c4a727): as strict, for a changed rule.** The old test wanted a second goodbye to end an allowance. That goodbye has the bytes of a stalled copy, so the test required [the bug](bugs/91u-a-goodbyes-copy.md). The new one wants exact funds in both orders. A second goodbye that is meant now succeeds and leaves the allowance, though `docs/api-posts.md` says with no exception that a goodbye ends it.
 - **The observer (f3bae382)** is listed above as strict, and P4 is. In one way it is looser: any error of the client's read used to fail the run, and is now forgiven if two keepers give different statements.
 
 ## A restart in an outage
@@ -694,7 +694,7 @@ A model that wrote none of them read each change to an existing test, checker, r
 
 | test | verdict | why |
 | --- | --- | --- |
-| `TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut` | Looser, and partly restored. | Its mocks had all become keepers of version 6. It now plays those of version 5 too, where a wary client takes no lie, but may fail. One that is not wary [showed lies there](bug-96g-answers-as-of-one-entry.md). The reader fixed that, so the test that wanted a warning now wants an error. |
+| `TestOneFaultyKeeperFalsifiesNothingThatABusyRecordRulesOut` | Looser, and partly restored. | Its mocks had all become keepers of version 6. It now plays those of version 5 too, where a wary client takes no lie, but may fail. One that is not wary [showed lies there](bugs/96g-answers-as-of-one-entry.md). The reader fixed that, so the test that wanted a warning now wants an error. |
 | `TestALookUpInABusyRecordGivesOneKeepersWholeAnswer`, `TestOneFaultyKeeperInventsNoStateBetweenTwoTrueOnes` | Looser, as the design has changed. | Their mocks answer as of an entry. Beside keepers of version 5, a look-up that changes at every read used to succeed, and now fails. |
 | `TestADebitByHandServesAWithdrawal`, `TestARefundOfTheLastCreditServesAWithdrawal` | Looser, as the rule has changed. | The amounts are the same, but a refund marked `deposit` no longer serves a withdrawal. A new test demands that. The case `withdrawal_paid_by_hand_is_paid_again` passes. |
 | `TestASubtotalIsDoubtedUnderAnyName` | Looser by one sheet. | `big-1` to `big-3` are read again, as at 42241152. Three more sheets are doubted, and the case `k01_subtotal_becomes_a_host` passes. |
@@ -739,7 +739,7 @@ The other changes only add tests. The reader found no fault in the product code 
 
 ## A second reading of the changes since 8d0a9013
 
-Models that wrote none of these found each at least as strict as before: `TestKeepersThatLeftLongAgoStopNoBareMajority`, the former known issues of elections and forwarders, the three tests of lost indexes in 811d2c34, `TestOnlyASoundDealerRefutesAComplaint`, the split of the test with half silent, and 0f8fd85d. 9311e54a has the same checks, but fewer networks at once no longer starve each other. [One change of a checker](bug-103c-late-challenges.md#seed-56-again) was looser, and was not kept.
+Models that wrote none of these found each at least as strict as before: `TestKeepersThatLeftLongAgoStopNoBareMajority`, the former known issues of elections and forwarders, the three tests of lost indexes in 811d2c34, `TestOnlyASoundDealerRefutesAComplaint`, the split of the test with half silent, and 0f8fd85d. 9311e54a has the same checks, but fewer networks at once no longer starve each other. [One change of a checker](bugs/103c-late-challenges.md#seed-56-again) was looser, and was not kept.
 
 ## The finders' cases under version 7
 
@@ -786,7 +786,7 @@ Three more call the script and passed without it, which showed little: `one_keep
 | --- | --- |
 | `k17_site_lost_at_the_seal_costs_pay`, `k17_site_lost_in_a_crowd_costs_pay` | Fixed by that commit: with no stated sites, a host's paths all ended in one. The loss was about 3%, and is 0.01% or less. `TestWithNoStatedSitesPathsEndInAddressesThatSortFarApart` |
 | `k20_half_silent_makes_the_next_epoch_late` | Open, as under version 6: 15.3 s late. `TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores` |
-| `deaf_follower_pins_the_log` | It [passes now](bug-98x-an-order-needed-two-ways.md#later-the-case-passes). It was too slow on a busy machine, as under version 6. With more time than its 200 s it took 219, and the leader's log had 61 MiB beside a follower's 60. So nothing is pinned. `TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog` |
+| `deaf_follower_pins_the_log` | It [passes now](bugs/98x-an-order-needed-two-ways.md#later-the-case-passes). It was too slow on a busy machine, as under version 6. With more time than its 200 s it took 219, and the leader's log had 61 MiB beside a follower's 60. So nothing is pinned. `TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog` |
 
 **Two that failed at c70ebc0b for no fault of the product.** `arm64_host_loses_its_bond_to_popcnt` builds the program for arm64 within its time limit. It ran out of time at a load over 200, and passed in 28 s the second time, when most of that build would have been cached.
 `hung_relay_costs_a_quarter` failed twice on a missing file. Its runner writes that only if a request ends between its 5,000th and 6,000th unit, and requests have up to 1,500. In the second run all four hosts had over 99.8% of a full score. A copy that writes the file at the first request past 5,000 passes.

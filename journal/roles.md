@@ -6,7 +6,7 @@
 
 All keys shared one space of IDs. A thief with a deposit key and a limit of 1 could credit 1 under `invoice-7`, and the true credit was then refused for good. By being refused under an ID, it could also void another key's order that was on its way. Rules 6 let only debits go round this, by a series of spare IDs.
 
-[We had argued](bug-99f-a-limited-key-takes-ids.md) that no rule could mend it: IDs of each key's own would carry out a repeat twice once the key was replaced. That ran two questions together. *Is this a repeat?* needs no owner, since the content answers it. Only *is this a slip?* needs one.
+[We had argued](bugs/99f-a-limited-key-takes-ids.md) that no rule could mend it: IDs of each key's own would carry out a repeat twice once the key was replaced. That ran two questions together. *Is this a repeat?* needs no owner, since the content answers it. Only *is this a slip?* needs one.
 
 ## Options
 

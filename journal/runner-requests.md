@@ -2,7 +2,7 @@
 
 ## The problem
 
-A runner whose latency varied from 0.2 to 2.4 s did 20 to 32% less work than one with a steady 1.3 s, and 62% less in a short phase. The sizing of requests had been mended five times by then, first for [bug 48a](bug-48a-a-runner-with-latency.md).
+A runner whose latency varied from 0.2 to 2.4 s did 20 to 32% less work than one with a steady 1.3 s, and 62% less in a short phase. The sizing of requests had been mended five times by then, first for [bug 48a](bugs/48a-a-runner-with-latency.md).
 
 The steady runner was badly off too: it worked for a quarter of its time. Every request had to end within 3 s, and within a step, since posts waited for the step. So the host estimated a least, a usual and a worst latency, to guess how much work would still fit.
 

@@ -89,7 +89,7 @@ The cartel's 1,500 s is the time of abandonment, which any unopened claim can ma
 If the hosts had claimed before, all got 10,000, as they did with pauses from the 16th and 20th. When they were paused too, and so reached their limit during the outage, the old ones got a pace of 602 and 6,020.
 The new ones worked on to a score of 1,906, and got 9,584: epoch 1 scales the weights to the paces, which the old hosts had lowered. The changelog lacked this, and now says to upgrade such hosts.
 
-**The other known bugs.** All 16 cases of bugs 59 to 70 and 72 to 79 passed at their first run, and so did their controls. Bug 78 has no case, and [was never reproduced](bug-78-status-wait.md). These tests passed too.
+**The other known bugs.** All 16 cases of bugs 59 to 70 and 72 to 79 passed at their first run, and so did their controls. Bug 78 has no case, and [was never reproduced](bugs/78-status-wait.md). These tests passed too.
 
 | what | tests |
 | --- | --- |

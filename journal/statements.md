@@ -17,7 +17,7 @@ that is idle for most of a year would have needed all 17,500 files. The target i
 Working out every transfer from the log, for new epochs too, was not built. The open epoch has to come from the ledger anyway, so each kind of
 line would have had two sources that must agree for ever. For old epochs that second source is frozen. It takes the orders that the epoch
 added to its checkpoint, and finds them in the log in turn. If an order was logged, refused and later carried out, its line would have the
-earlier time, so [such an epoch is replayed](bug-19c-old-line-had-the-wrong-time.md).
+earlier time, so [such an epoch is replayed](bugs/19c-old-line-had-the-wrong-time.md).
 
 Since a settlement makes no line for a payout, it does no more work. `BenchmarkEpoch/settlement`, 100,000 hosts, three alternate runs on
 a busy machine, took 428, 719 and 423 ms before the change and 405, 509 and 465 ms after.

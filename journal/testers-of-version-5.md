@@ -13,7 +13,7 @@ All were models that had written none of it. Each showed its finds on real proce
 | Hosts of version 4 refused a new network file. | Fixed. |
 | After `--at-once` or an upgrade, a long outage did not restart the work, and capped hosts got a quarter of their pay. | Fixed. |
 | An outage that hid the challenge cut hosts' pace by half. | Fixed. |
-| A faulty leader censored claims for good, or held all posts for 20 s. | [Fixed](bug-new-a-censor-passed-heartbeats.md). The second is deposed after about 170 s. With a short work phase, a lone victim can still lose an epoch. |
+| A faulty leader censored claims for good, or held all posts for 20 s. | [Fixed](bugs/a-censor-passed-heartbeats.md). The second is deposed after about 170 s. With a short work phase, a lone victim can still lose an epoch. |
 | A sound keeper copied a forged archive. It served a false verdict, or halted. | Fixed. |
 | One batch that repeated an opening made an epoch too large to export. | A batch now has at most 512 openings. |
 | One keeper's false time and revision wedged its hosts. | Fixed. They are still blind for 30 s. |
@@ -117,7 +117,7 @@ A seventh model tester took `5dc889c4`, and made five finds. None lost confirmed
 | --- | --- |
 | Under surprise, a hold made hosts accuse and shun a sound keeper | A hold now revises the epoch, and the ledger's tests hold every entry to that rule. Its script passes. |
 | A host that came back from a lease as the puzzle changed lost up to 3.1% an epoch | mended; its script passes |
-| [A wait for the bucket was charged as CPU](bug-new-a-wait-was-charged-as-cpu.md) | mended; its script passes |
+| [A wait for the bucket was charged as CPU](bugs/a-wait-was-charged-as-cpu.md) | mended; its script passes |
 | If every host was leased until all weight had faded, they came back at up to 0.9% less | mended |
 | After `host withdraw all`, a host still staked the minimum score | It tried the least, so that a refusal would name what is missing, but keepers do not refuse that. Mended, with a test. |
 
@@ -137,7 +137,7 @@ These are first runs at `a69ce80e`, side by side on 32 cores:
 
 | check | result |
 | --- | --- |
-| the finders' cases | 161 of 167. Four are [replaced](replaced-cases.md), and `k20_half_silent` was 4.9 s late. The sixth was [a new bug](bug-new-orders-on-one-keepers-word.md); its fix is the only later change of the product. |
+| the finders' cases | 161 of 167. Four are [replaced](replaced-cases.md), and `k20_half_silent` was 4.9 s late. The sixth was [a new bug](bugs/orders-on-one-keepers-word.md); its fix is the only later change of the product. |
 | controls of bugs 59 to 79 | 19 of 19 |
 | the older reproductions | 26 of 27. In `overload_collapse`, 17,852 of 60,000 hosts opened, where it wants 54,000. |
 | the soak's seeds 1 to 100 | all passed |

@@ -27,12 +27,12 @@ Every tester was a model that had written none of the code, and showed its finds
 | the next fixes of consensus | 45 changes with 81 power cuts, and 89 faults under load. It read the escrows, and found no flaw. | Five. Four were regressions, and are fixed. In the fifth, a needed keeper that catches up over a thin link stalls the record. |
 | the fixes of raises, polls and hedges | 71 epochs with outages, freezes or a liar, and 102 replays | One regression, which is fixed. |
 | the repair of those four regressions | Their four cases, and four more stories with mixed releases. It found no fork without a liar. | Two. One is a fork that 42241152 does not have, which takes a liar, a partition and two changes of keepers. In the other, two sound keepers of three elect nobody after a missed replacement. |
-| the core, at 8d0a9013 | 205,404 checks, with 406 faults and 155 changes of keepers. On overloaded cores 17 of 26 honest claims went unpaid in one run, which is not traced. | One: [an old disk lost confirmed orders](bug-new-two-keepers-became-three.md) after two keepers had become three. Two more testers broke the first two forms of its fix. |
+| the core, at 8d0a9013 | 205,404 checks, with 406 faults and 155 changes of keepers. On overloaded cores 17 of 26 honest claims went unpaid in one run, which is not traced. | One: [an old disk lost confirmed orders](bugs/two-keepers-became-three.md) after two keepers had become three. Two more testers broke the first two forms of its fix. |
 | clients, and eight fixes | 123 epochs in both verifiers, 915 credits and 99 payments | Five, all fixed. Two were regressions. |
 | the operator's tools, at 8d0a9013 | Two rolls from 42241152, back and forth; 24 refoundings and 16 recoveries under load | None. |
 | six fixes of orders, files and lost epochs | Drafts, refunds and 1.2 million rows | Four, all fixed. In one, refills destroyed the last copies of an epoch's verdicts. |
 | the fixes of elections and refills | 62 replacements with the leader killed | Three. Two are fixed. |
-| [leads that nobody had tried](bug-111-leads.md) | | Three. Two are fixed. |
+| [leads that nobody had tried](bugs/111-leads.md) | | Three. Two are fixed. |
 | the fixes of lost files, hosts and commands | 22 runs with damaged archives; 874 fleet files | Three. One was a regression that credited a wrong amount, and is fixed. |
 | the fixes of dials and deals | 11 outages; about 30 networks | Two, both open. |
 
@@ -78,11 +78,11 @@ We ran too much at once: 30 cases, eight schedules and more, on 23 cores.
 These had 32 cores at a load of 90 to 150.
 
 - `assay soak --runs 100 --parallel 3` passed 96 schedules. Seeds 10, 26 and 99 lost 2, 16 and 20 honest claims, and seed 34 ran out of files. The causes of 34 and 99 are fixed, 26 was not played again, and 10 is a known issue.
-- 24 of the 27 earlier reproductions passed. One more needed a newer OpenSSL, and passed with it. The flood of briefs failed in both releases on those cores, and passed three times in each on idle ones. [`overload_collapse`](bug-105f-overload-got-worse.md) fails in both.
+- 24 of the 27 earlier reproductions passed. One more needed a newer OpenSSL, and passed with it. The flood of briefs failed in both releases on those cores, and passed three times in each on idle ones. [`overload_collapse`](bugs/105f-overload-got-worse.md) fails in both.
 
 ## Left unexplained
 
 - One of the three tests of the first keeper's old disk failed once on a busy machine, and its log is lost. Each then passed 92 runs on busy cores, 60 of them with the process paused at random. It failed again while other tests' keepers logged that they got too little processor time: the refilled keeper heard no leader for 0.4 s, just as the test asked it once. A guess that a slow replay makes the old disk miss its one introduction was tried, and is wrong.
-- The case of bug 13 now fails with a right balance: its second debit, which waits for a new connection, never runs. Commands probably hold that connection already. [A test of the project's](bug-108-loosened-tests.md) now reaches its trigger.
+- The case of bug 13 now fails with a right balance: its second debit, which waits for a new connection, never runs. Commands probably hold that connection already. [A test of the project's](bugs/108-loosened-tests.md) now reaches its trigger.
 - On overloaded cores, `assay soak` once lost 108 claims, and with `--majorities` 3. `TestAnOpenEpochFinishesAfterAnUpgrade` ran out of time with starved keepers.
 - On links of 800 kbit/s, orders of 10,000 rows cause elections in both releases. A sound leader was deposed in one of five runs, and in none of four at 42241152.

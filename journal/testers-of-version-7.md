@@ -6,9 +6,9 @@ Testers are models that wrote none of the code. Each had the newest code, the br
 
 | find | outcome |
 | --- | --- |
-| A line inside a bank's quoted memo confirmed a false credit to the auditor. | [fixed](bug-116-one-rule-for-files.md) |
+| A line inside a bank's quoted memo confirmed a false credit to the auditor. | [fixed](bugs/116-one-rule-for-files.md) |
 | `alpha,EUR 2,500` credited 500. | fixed, at the cost of more files that need a total |
-| `host pause` returned before the votes, which cost 16 to 20% of the pay. | [fixed](bug-118-a-hosts-folder.md) |
+| `host pause` returned before the votes, which cost 16 to 20% of the pay. | [fixed](bugs/118-a-hosts-folder.md) |
 | A host of version 6 did not see the new marker of leaving, when still running and after a rollback. | both fixed |
 | A bare `host join` cleared another network's marker. | fixed |
 

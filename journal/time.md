@@ -1,6 +1,6 @@
 # Record time
 
-> **Later:** The median is now over all voters, and the 500 ms are beyond one round trip. See the last two sections. Time no longer [stands still](bug-34a-corrected-clocks-stop-the-record.md) after clocks are put right, and counts [a suspension](bug-34b-suspended-machine.md).
+> **Later:** The median is now over all voters, and the 500 ms are beyond one round trip. See the last two sections. Time no longer [stands still](bugs/34a-corrected-clocks-stop-the-record.md) after clocks are put right, and counts [a suspension](bugs/34b-suspended-machine.md).
 
 > **Later:** Rules 5 read no gap between stamps. Outages, and the time to come back, follow [the service clock](service-clock.md).
 

@@ -119,7 +119,7 @@ The *delay* is three times the client's quickest answer, and at least 250 ms. It
 | at the latest | the *patience*, and the delay for each KiB of the request. A call that moves under 1 KiB has at most 2 ms a host. |
 | behind others that are stuck at the same step | three times as long for each quarter of the servers, or nine if they have been sent |
 
-- A silent dial or handshake has at most 4 s, and [less among many servers or near a deadline](bug-102-waits-without-a-deadline.md), but a new client's first gets 2 s more than the table says. Once every server's port was closed, a dial gets 2 ms a host more, up to 15 s.
+- A silent dial or handshake has at most 4 s, and [less among many servers or near a deadline](bugs/102-waits-without-a-deadline.md), but a new client's first gets 2 s more than the table says. Once every server's port was closed, a dial gets 2 ms a host more, up to 15 s.
 - The patience is an eighth of the open phase, from 2 s to 30 s, or 5 s until the client has seen an epoch. For an opening or a ballot it is at least 0.2 ms a host, up to a quarter of the window or 150 s.
 - A hedge first times a round trip, and sends the call only once the other tries are late by three times that, or nine for an upload on a full link. So a full uplink, or servers that are all short of CPU, get no second copy.
 - A client may lose three hedges at once, and one more every 10 s. One that wins costs nothing, nor does one from a server that answers no ping.

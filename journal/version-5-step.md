@@ -23,7 +23,7 @@ With three keepers, a faulty one that closes early beside one honest keeper can 
 
 ## The recall
 
-[An earlier entry](bug-17b-earnings-from-before-the-upgrade.md) rejected this, as the record would wait for a scan of the archive, and for ever if a file is lost.
+[An earlier entry](bugs/17b-earnings-from-before-the-upgrade.md) rejected this, as the record would wait for a scan of the archive, and for ever if a file is lost.
 Both still hold, but only for networks that began before version 4. The scan has not been timed on a large archive. A keeper fetches what it lacks.
 If no copy is left, `--recall-after` begins later. To skip a file unasked would be a guess, as a backup may have it.
 

@@ -1,6 +1,6 @@
 # Raft's log on disk
 
-> **Later:** A segment now has [three marks, each in its own page](bug-70a-torn-sector.md).
+> **Later:** A segment now has [three marks, each in its own page](bugs/70a-torn-sector.md).
 
 At 100,000 hosts the openings put about 2 GB an epoch through the log. Each entry is written once, read in order and dropped with its epoch. Every acknowledgement waits for a sync of it, and a keeper has 2 GB of memory for everything.
 

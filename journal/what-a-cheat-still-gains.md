@@ -2,7 +2,7 @@
 
 **Decision.** Two gains stay as stated limits: a second key in the time that an outage adds, and a flood that keeps a pool's rate from falling. Neither takes pay from an honest host who gets through. Every cure that we could think of does.
 
-[Earlier arguments](bug-97r-odds-and-costs.md) said that an honest history has the same record as each cheat's, so that a rule must either pay the cheat or cut the honest host. They did not say by how much. So we built the cures, and played them in the tournament. A third cheat of that list, the flood that captures committees, [had a cure](idle-slots.md).
+[Earlier arguments](bugs/97r-odds-and-costs.md) said that an honest history has the same record as each cheat's, so that a rule must either pay the cheat or cut the honest host. They did not say by how much. So we built the cures, and played them in the tournament. A third cheat of that list, the flood that captures committees, [had a cure](idle-slots.md).
 
 ## A second key
 
@@ -23,7 +23,7 @@ A machine claims on time under one key, and spends the added time under another.
 
 We expected the third cure to work, since a fresh key has no weight. But a cheat keeps two keys at half weight for the price of a fee, and the rule then only cuts honest newcomers. The last cure's cost follows the turnover, which is high in the tournament.
 
-**Pacing by the whole phase is the close one.** It ends the gain, and costs nothing if every host works on. But a host that cannot loses a fifth of its pay here, and half after the longest outage, for a claim that was on the record before the outage began. That was [a bug once](bug-21c-capped-pace.md). One such host in 200 uses up the whole goal of losing under 0.1% on a bad day. The cheat's gain, beside that, is pay for work that it really did, at four fifths of the usual rate.
+**Pacing by the whole phase is the close one.** It ends the gain, and costs nothing if every host works on. But a host that cannot loses a fifth of its pay here, and half after the longest outage, for a claim that was on the record before the outage began. That was [a bug once](bugs/21c-capped-pace.md). One such host in 200 uses up the whole goal of losing under 0.1% on a bad day. The cheat's gain, beside that, is pay for work that it really did, at four fifths of the usual rate.
 
 Starting the work again after every such outage would also end the gain. It was not played: it costs every host a second work phase, where the cheat gains a quarter of one.
 

@@ -59,5 +59,5 @@ The tournament's lottery had played only a built-in puzzle, so nothing compared 
 | issue | why |
 | --- | --- |
 | A frozen key's list of relays is followed. | The cure is a certificate outside the log, [as for rosters](certified-rosters.md). It needs no new rules, so it can come in any release. |
-| A granted key grows the record for free. | Every rule that ends it [stops sound payouts one day, or counts a repeat twice](bug-99o-an-epochs-orders-passed-the-memory.md#what-still-grows). |
+| A granted key grows the record for free. | Every rule that ends it [stops sound payouts one day, or counts a repeat twice](bugs/99o-an-epochs-orders-passed-the-memory.md#what-still-grows). |
 | An outage just after the challenge restarts the work. | Without the restart, [a host that had not heard it loses pay](a-crowd-at-the-servers.md). |

@@ -19,7 +19,7 @@ const (
 )
 
 // failures counts the units of a host's work on which the module failed. A claim earns nothing if one of
-// its samples is such a unit, so a higher score may be worth less. journal/bug-21-broken-module.md has the sums.
+// its samples is such a unit, so a higher score may be worth less. journal/bugs/21-broken-module.md has the sums.
 // It is stored field by field in the outputs file.
 type failures struct {
 	// Of the first Seen units, Failed have failed.

@@ -14,7 +14,7 @@ import (
 // batches, a new leader has them all, and each keeper can tell when one is left out.
 //
 // Each keeper has a ration of the log, so that none can fill the others' disks. Rations refill with the
-// useful part of the log, so they grow with the network. See journal/bug-88c-one-keeper-filled-disks.md.
+// useful part of the log, so they grow with the network. See journal/bugs/88c-one-keeper-filled-disks.md.
 
 const (
 	// rationBytes is four times the posts that a keeper has under way.

@@ -10,7 +10,7 @@ import (
 )
 
 // An epoch's orders stay in memory until it settles. The rules bound those of granted keys. They cannot know a keeper's
-// memory, so each keeper bounds the operator's transfers and leases by its own. journal/bug-99o-an-epochs-orders-passed-the-memory.md has the figures.
+// memory, so each keeper bounds the operator's transfers and leases by its own. journal/bugs/99o-an-epochs-orders-passed-the-memory.md has the figures.
 
 const (
 	lineBytes  = 220

@@ -12,7 +12,7 @@ import (
 
 // A roster does not show that its newcomer ever got a vote. So each keeper signs who votes whenever that changes, and
 // the others store that, since the signer may be down when it is needed. A leader shows these attestations to a keeper
-// that has missed the change, which believes any that is not the leader's own. See journal/bug-90b-a-missed-removal.md.
+// that has missed the change, which believes any that is not the leader's own. See journal/bugs/90b-a-missed-removal.md.
 //
 // An attestation also shows how far the log is committed, so a keeper that catches up can tell a backlog from a leader's junk.
 

@@ -9,7 +9,7 @@ import (
 // Majorities overlap only if their voters are at most one change apart. In Raft, holding a change tells a keeper that the one
 // before is committed. Here a commit needs proof, so one that holds two uncommitted changes may be further behind, and does not
 // stand. A faulty leader could bar every keeper that way, so the second is taken only on another keeper's word that the first is
-// committed. If all who could give that may be down, a roster of the operator's will do. See journal/bug-96r-two-hidden-changes.md.
+// committed. If all who could give that may be down, a roster of the operator's will do. See journal/bugs/96r-two-hidden-changes.md.
 
 // changesVoters reports whether an entry gives or takes a vote, if it is carried out.
 func changesVoters(e *pb.Entry) bool {
@@ -53,7 +53,7 @@ func (n *Node) commitChanges() {
 
 // isCalledCommitted reports whether two keepers say that a change in this log is committed. A leader says so by sending the next.
 // One will do if it makes a quorum with this keeper: a liar could then as well be elected by it, and commit the change as its leader.
-// See journal/bug-90h-no-election-after-a-missed-replacement.md.
+// See journal/bugs/90h-no-election-after-a-missed-replacement.md.
 func (n *Node) isCalledCommitted(index uint64) bool {
 	matched, _ := n.chain.at(n.following.matched)
 	words := 0

@@ -14,7 +14,7 @@ import (
 //   - all that each follower which answers has committed.
 //
 // The second lets a bare majority serve. No answer counts past what the leader has signed,
-// so a faulty follower holds no read up for long. See journal/bug-96a-stale-look-ups.md.
+// so a faulty follower holds no read up for long. See journal/bugs/96a-stale-look-ups.md.
 
 // extent is how far a follower's log reached after it was asked in a round of reads.
 type extent struct {

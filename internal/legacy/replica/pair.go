@@ -10,7 +10,7 @@ import (
 
 // A cold quorum shares two keepers with every majority of the next voters too, unless the voters are a pair.
 // One of those may have gone on with a third, or alone. So a pair heeds a change as soon as its log holds it.
-// See journal/bug-new-two-keepers-became-three.md.
+// See journal/bugs/two-keepers-became-three.md.
 
 // changeOfPair returns the last change of two voters, unless it is applied.
 func (n *Node) changeOfPair() (subject uint64, promotes bool) {

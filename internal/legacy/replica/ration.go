@@ -9,7 +9,7 @@ import (
 
 // Each keeper has a ration of the log, so that none can fill the others' disks. A leader holds proposers to theirs, and
 // followers hold their leader to all of them together. Rations refill with the useful part of the log, so they grow with
-// the network. See journal/bug-88c-one-keeper-filled-disks.md.
+// the network. See journal/bugs/88c-one-keeper-filled-disks.md.
 
 const (
 	// rationBytes is four times the posts that a keeper has under way.

@@ -2,7 +2,7 @@ package replica
 
 // Followers cannot tell a slow leader, or a bad link to it, from one that feigns that. Another leader helps in each case.
 // So two followers whose proposals keep being late have the lead passed on, and nobody is blamed.
-// See journal/bug-96c-a-slow-leader-is-relieved.md.
+// See journal/bugs/96c-a-slow-leader-is-relieved.md.
 
 // relief is the last time that the lead was passed on so.
 type relief struct {

@@ -177,7 +177,7 @@ func TestBadDays(t *testing.T) {
 	}
 }
 
-// Most keepers die 46 ms after the challenge. journal/bug-103c-late-challenges.md has why the work starts again.
+// Most keepers die 46 ms after the challenge. journal/bugs/103c-late-challenges.md has why the work starts again.
 func TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
