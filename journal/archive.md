@@ -88,3 +88,17 @@ The p99 flatters the first row: the stall is one sample here, but it would delay
 - **A bad copy is not local damage.** `Copy` returns `ErrBadCopy`, never a `CorruptError`, so one keeper's damaged file cannot stop the keeper that fetches it.
 
 Not built: fetching many files in one request. `Fill` takes a round trip and its own syncs for each file, so a year is 35,000 round trips, which is 47 minutes at 80 ms unless the caller runs several ranges at once. Nothing scans for damage in the background: it is found when a file is read or verified.
+
+## The finer rules, as of version 7
+
+- A keeper that starts, or joins, fetches the proofs that it lacks. It serves meanwhile, but is not ready. If one may be on a keeper that does not answer, it waits until that one returns or is removed.
+- A paused keeper or a hung disk delays openings once, by 0.3 s, or 5 over full links. A damaged copy is fetched again.
+- An export of a just settled epoch waits up to 20 s for its proofs, and then answers `unavailable`.
+- A proof that no keeper has any more counts in `assay_keeper_unfound_proofs`. Its epoch can be exported only without openings. No verdict or payout depends on it.
+
+A keeper reads its whole archive after each start and once a day, and fetches any file that is damaged, missing or of another history. That epoch is `unavailable` there meanwhile, as old ones can be just after an upgrade or a refill. A keeper that cannot replace a file of another history exits with code 1, since either that or its log may be the true one.
+
+| no keeper has a good copy of | then |
+| --- | --- |
+| an index | It is made anew from its record, from rules 3 on. If an earlier record that this needs is lost, copy the index by hand. |
+| a record | `assay status` names the file. Copy it from a backup's `archive/` into the data folder's, with no restart. Until then a refill takes its index only if two keepers have it, so `--wait` may fail. If its credits are in no keeper's `statements/`, a plain debit needs `--earnings`, `--deposit` or `--force` for 30 days. |

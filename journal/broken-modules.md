@@ -36,3 +36,20 @@ These are worked out, not measured. The TypeScript example host takes the first,
 ## Telling the operator
 
 Honest hosts open no claim with a failure, so keepers would never run into one. The alert on unbacked weight does fire, but an epoch later and with no cause. So each keeper runs 128 units of its own when an epoch opens, which is a claim's chance of meeting a failure, and logs the unit and the reason.
+
+## The finer rules, as of version 7
+
+| it fails on | hosts | you see |
+| --- | --- | --- |
+| a share `f` of the units, up to two fifths | claim as usual. `1 - (1 - f)^128` of them earn nothing, but pay no fee and keep their weight. | the alerts `AssayModuleFails`, with that chance, and `AssayWeightUnbacked` |
+| up to a half | may claim, and then at times cannot open and pay the fee of an unopened claim | both alerts |
+| more | claim nothing | both alerts |
+| every unit past some number | claim only the units before it | `AssayWorkFell` or either of those |
+
+A keeper has no result for a module's sample if it cannot load the module, no two engines agree, or two compiled runs each take over 10 s. It logs `a sample cannot be computed here`. Keepers may also contradict each other, with no third to decide.
+
+Two such keepers *give the claim up* after the second deadline, halfway through escalation, once it has been stuck for 10 s and no claim's cover has changed for 10 s. It is then abandoned. So is a claim with a failed sample that is not checked by the second deadline.
+
+Its host keeps its bond, earns nothing, and loses the fee and part of its weight. With a failed sample and an opening after the midpoint, the fee is that of an unopened claim. Nobody owes a vote on it.
+
+The next epoch can begin late, since each such claim can take 22 s of two cores on each keeper. Order another module, or mend the keeper that differs.

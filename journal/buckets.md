@@ -74,3 +74,12 @@ The proof misses the goal. Its block of facts needs the whole list of keys, whic
 - A keeper with an empty disk rejoins only once it has fetched and checked every epoch, and it fetches each twice. That is hours for a year, and was not timed. It cannot while every keeper's store is down.
 - Every keeper that feeds a backup may upload the same epoch, and tries again every 15 s while the store drops writes. What that does to a thin link at 100,000 hosts was not measured.
 - The simulation plays no bucket. No store but SeaweedFS was tried, none over TLS, and no file over 1 GB, which is uploaded in parts.
+
+## The finer rules, as of version 7
+
+- A file that the store loses or changes is fetched from another keeper. If all that are up, and at least most, say that they lack it, refills and backups go on without that epoch. Once all have said so, `assay status` still names it, but `--wait` and the alerts pass it over.
+- A keeper with an empty disk refills from its own prefix, or waits until some keeper's store answers.
+- While it has ample room, or its store fails or takes over 5 s, a refill keeps old epochs on the disk. It waits only to leave free a tenth of the volume, up to 4 GiB, and room for 16 epochs.
+- To change stores, copy the prefix, and restart with the new URL. To do without one, start with an empty data folder.
+
+`--backup`, `--from-backup`, `keeper backup` and `keeper restore` take such a URL too. All keepers write a backup, so have the store keep old versions of its files. A keeper's own prefix is also a backup, but lacks the open epoch's orders.

@@ -55,3 +55,19 @@ A lower fee or bond is never doubted. It costs the operator something, but the n
 Only the last was built. A dry run over 100,000 hosts went from 0.4 s to 1.8 s, as it now lists an epoch's hosts. It lists up to five if some host with weight has been absent.
 
 `--reward-per-unit 0` passed because the guard allowed a loss as large as the default fee, as hosts did. Both allowances are gone. One host that would newly pay more than it earns is enough to need `--force`, whatever its weight: a lockout costs a host its income, but this takes its money.
+
+## The finer rules, as of version 7
+
+A change first lists the hosts that it would *lock out*: those whose estimated score would be under the minimum, who could not fund half of it, whose fee would exceed the reward, or who would find no place. Under another puzzle each is assumed to reach the minimum. `--dry-run` stops there, and needs no key.
+
+Without `--force`, a change is refused if it:
+
+- locks out over 10% of the weight;
+- makes any host pay more than it earns, or sets the reward to 0;
+- makes a phase or the period over ten times as long, and longer than an hour;
+- cuts a phase of an hour or less to under a tenth;
+- raises the reward for the same work more than tenfold, also through the pool, or from 0. A new puzzle is timed on your machine, with no runner.
+
+`assay init` needs `--force` for a reward of 0, or a fee above what the minimum score earns.
+
+To undo a mistake, order the old value, and add `--at-once` if the open epoch has the wrong one. An unsealed epoch then starts again. A sealed one keeps its settings but takes the shorter phases, and if that cuts the time to vote, hosts are paid for all their duties. An epoch that waits out a longer period begins.

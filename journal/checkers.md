@@ -60,3 +60,14 @@ The case `k20_half_silent_makes_the_next_epoch_late` **still fails as it stands,
 - A checker that passes everything is not found out. It is its keeper's fault, and the odds with a lying keeper apply.
 - A checker's trial is not stored, so one that restarts is slow until it has passed another.
 - The cores that a keeper asks for follow its last epoch. After a restart it asks for none until it has run samples.
+
+## The finer rules, as of version 7
+
+| a checker that | what its keeper does |
+| --- | --- |
+| is slow or frozen | gives it a job only for each that it has answered. Idle cores repeat what it holds. |
+| is silent for 10 s, or hangs up | hands its jobs out again |
+| finds a sample wrong | runs that one itself before it rules. So each fake costs the keeper's own cores one unit. |
+| is contradicted by that | gives it no more work until it connects again, and raises `AssayCheckerWrong` |
+| has no result | runs those samples itself |
+| outvotes one of its engines | stores the unit, and has all its machines try their engines on it |

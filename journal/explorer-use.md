@@ -47,3 +47,26 @@ counts. `client.ProveOutcome` had computed the settlement's number from the same
 
 With 2,000 viewers and a new explorer, up to 1,154 requests failed in a spell of 4 s, in four spells of six. The explorer allowed 4,096 requests
 under way, but only 1,024 connections, and over HTTP/1.1 each request needs one. With 4,096 connections none failed, in six spells.
+
+## The finer rules, as of version 7
+
+Hosts' slots and bonds, and the turnout chart, come from a *census* of all an epoch's hosts, and the page gives its age if that is over 3 s. "Slots voted" counts first-committee slots, valid or not. "Invalid votes" are those on claims that were accepted and not ruled false.
+
+### Without a quorum
+
+Settled epochs, statements and search work while one keeper answers. Nothing is shown that another keeper gainsays, unless two agree on it. What only one has is its word alone. A name is then found only if the explorer has seen it, or a settled epoch has it. Other pages say "No quorum", with status 503 if they lack a final outcome, and show what is known. Present funds and owners are not shown, and a statement's download ends with the last settled epoch. A keeper that hangs delays pages once, by up to 2.5 s. Only the keepers' own page asks it each time.
+
+### Limits
+
+Viewers of one page share one reading of the record. The limits are shared too, so one client that asks for many different pages can make the explorer busy for all.
+
+| what | limit |
+| --- | --- |
+| calls to keepers, a second | 10 for one page; 50 for the open epoch; 10 for keepers' status; 200 others |
+| a host's page | 25 epochs and 75 lines |
+| downloads | 4 at once. One that fails is cut off, so that it does not look complete. |
+| connections, and requests under way | 4,096 |
+| time to make a page | 8 s, or 12 s without a quorum; then "Too busy", with status 503 |
+| kept in memory | the newest epoch and 5 others, and the last 4,096 hosts and names |
+
+A search by part of a name reads unread epochs for 1 s, newest first, and says how far it has come. So after a restart, a search of a long history of 100,000 hosts takes hours to be complete. A whole name is found at once.

@@ -86,7 +86,7 @@ A later run of 100,000 hosts had a median of 4.1 s and a p99 of 7.6 s, with 1.34
 At 4.8 s, 13% of the claims were unopened while the other keepers stood nearly idle. A fifth of all openings are sealed to each keeper, and a relay gave up only on one that was silent or not ready.
 So, by our reading, those hosts sat out their patience of 5 s, and then left a relay that was not at fault.
 
-A relay now [compares keepers](../docs/relays.md#pace), as a client does. A fixed timeout would fire on all of them under overload or in an election. The comparison needs a majority of faster keepers, so at most a minority is ever passed over.
+A relay now [compares keepers](tuning.md#pace), as a client does. A fixed timeout would fire on all of them under overload or in an election. The comparison needs a majority of faster keepers, so at most a minority is ever passed over.
 It leaves out strangers' posts, which keepers hold back on purpose.
 
 | `slow-keeper.toml`: 4,000 hosts, and one follower that runs for 4% of the time | p99 from the seal to the verdict, s |

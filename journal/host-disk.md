@@ -34,3 +34,20 @@ That rewrites earlier lines, but a file has one line a ballot: about 34 for a va
 Two networks' receipts are kept apart by a folder named after the network's ID. The other way was to
 keep the old path and move the folder aside when the network changes. But a folder from the first
 release does not say whose it is, so that could still mix them once.
+
+## The finer rules, as of version 7
+
+| file | content | if it is lost |
+| --- | --- | --- |
+| `host.key` | the secret key, which must not be world-readable | The funds are lost too, unless the host has an owner. **Back it up.** |
+| `host.id` | the first public key, if that was replaced | Write that key there again, in hex. |
+| `outputs` | the work behind the current claim, at most 64 MiB | The host computes it again. |
+| `challenge`, `module-HASH` | the challenge, during the work; the market's module | A host that starts in an outage idles until that ends. |
+| `receipts/NETWORK/epoch-N.jsonl` | receipts for its votes, kept for 1,440 epochs | You cannot show that keepers dropped a vote. |
+| `followed-NETWORK.bin` | the latest keepers and relays | The host starts from the network file, which may be too old. |
+| `begun` | the last epoch with work | A host that leaves and restarts before its first post loses that epoch. |
+| `leaving`, `leaving-NETWORK` | a marker of `assay host leave`, for the last network or another | The host claims again. |
+| `outvoted`, `trials` | units that the compiler or runner got wrong; the compiler's secret trials | That engine is trusted again; the trial runs again. |
+| `network.id`, `limited-NETWORK`, `lock` | the last network; a score that funds limited; a lock | `assay host leave` can miss a wrong network file, and `AssayHostLowFunds` a limit. |
+
+`NETWORK` is the first 16 hex digits of the network's ID. A full or broken disk does not stop a running host: it retries writes, and holds up to 1,024 receipts in memory.

@@ -75,3 +75,146 @@ These K numbers are that list's.
 
 The memory that the record itself needs (K28), the time of statements under a year of fakes (K33, still never timed), slow recovery in one run
 of three (K37, never traced), resized benchmarks (K42), the operator's power to cut a deadline (X17), and weights that move by a fifth (X35).
+
+## The whole list, as of version 7
+
+The manual has the limits that a user acts on: [attacks](../docs/security.md#what-remains-possible) and [accidents](../docs/faults.md#where-the-promises-end). These are their figures, and the lesser cases.
+
+### One faulty keeper
+
+Keepers check each other, so a network of one has none of these guards.
+
+| it tries to | what stops it |
+| --- | --- |
+| log a damaged batch, forge a post, or speak in another's name | Every keeper checks each batch, and skips an unsound one. |
+| alter an opening, burn a bond, or give a claim up | Each takes two keepers. |
+| call a fake's samples right | Its word covers only its *stripe*, a sixth of the samples among six keepers. |
+| flood the log or the store of proofs | Each keeper has a ration. |
+| block a change of keepers, or leave one no share, by dealing bad pieces | A keeper confirms its pieces, or each dealer must prove them. `assay keepers` leaves out one that cannot, or names it if too few others run. All take their shares from the deals on the record. |
+| stretch a window | Windows follow a majority's heartbeats. |
+| fork the record, undo a commit or make a look-up stale | Among four or six keepers, any two majorities share a sound one. |
+| seize the lead, leave posts out, move record time, change the keepers, or forge a snapshot or a settled epoch | Every keeper checks each of those. |
+| invent earnings, or acknowledge a debit falsely | A payout waits for four keepers of six. |
+| have a command sign a false roster or date, or swallow an order or a goodbye | Two keepers must agree. |
+| give a host a false acknowledgement, refusal, challenge, time or brief | A host acts on two keepers' word, and verifies the challenge and the seed. |
+
+`assay status` names a keeper that has signed a false batch or two histories, and the others keep the proof in their data folders as `evidence-keeper-*`. One keeper can still:
+
+- **On an odd roster,** or before rules 7, fork the record, which then halts. Among three keepers, both histories can confirm a debit. On an odd roster it can also make a look-up stale, at a keeper that hears only a bare majority within 0.5 s.
+- Fall silent, and so count as down. Just after most keepers have restarted, make that outage count as up to 30 s.
+- As leader, learn a challenge a few seconds early, and delay every post by 2 s, or one by 12 s before it is replaced. Windows wait for such posts, and the seal moves for a late challenge.
+- Give validators the outputs, so that they vote without checking. Nothing shows that.
+- Lie to a caller that asks no other, to the example host, or about why an order was refused. It can also lower some counts and times. A proof or an audit shows the truth.
+- Leave a keeper that is down during a change of keepers with no share, until the next change.
+- Be as late with news as a slow keeper. Among fewer than four keepers, or while a host has a connection to no other server, it can also drop a closing note.
+- Lead a client away with a list of relays that a frozen operator's key has signed.
+- Give a keeper that refills an epoch which differs in no fact or balance, if no two others can be asked.
+- Pad the record by its ration.
+- Damage a bucket or backup that it may write. Payments then wait until that is mended. If the other keepers are lost first, it takes receipts or a second backup to show which last entries are gone. Its word lists no backup and releases no payment, unless you made it a lone feeder.
+- Among three keepers, have honest claims given up in the epoch that the upgrade to rules 5 closes out.
+- Double the second committees that another keeper calls, or have a cartel's late votes paid as if it had held them.
+
+If the record changes between two keepers' answers, the earlier one answers again as of the other's entry. `Watch` has no such entry, so its times and counts are the middle of three keepers', or the lower of two if no third answers in about 3 s. While fewer than two answer, a look-up that keeps changing fails with `UNAVAILABLE`.
+
+A client that reaches too few keepers has one of them bring the others' signed answers, as a relay would.
+
+Nothing proves a refusal, so a second keeper must give the same reason. If no other answers, it stands only for a look-up that is shown.
+
+**No honest host lost a bond, no claim overstated by 10% or more was paid, and no cheat earned more than honest play,** but for padding by a bug in every engine, a flood under a pool, and a second key in an outage. With 49.9% of the weight, padding by 1% earned at most 19.4% of honest pay, and never voting 80%. *Dust*, which is real work split into many claims of the minimum score, earned 97.8%. Honest work can gain 0.22% by using one key for all machines, and 0.17% by posting at the very moment of the seal. [The journal](tournament-results.md#the-tournament) has every result.
+
+### Floods
+
+A *flood* is any attack on the network that keeps honest hosts' posts from the keepers. It raises no cartel's pay, though under a reward pool it keeps the rate from falling: by up to the share of the work that it keeps out. [No cure](what-a-cheat-still-gains.md#a-flood-under-a-pool) spares hosts who merely work on while others are down. Those hosts lose their pay and a fifth of their weight in each epoch that they miss, so the cartel's share grows.
+
+A cartel with 49.9% [reaches](tournament-results.md#floods) 55.5% of the weight in one epoch, 71% in four, and in the end all of it. **That passes no more fakes.** While a class's weight is below its peak, as large a part of each committee covers no sample, as if the missing hosts still held their slots in silence. So the odds above hold for any cartel with up to half of the *peak*. Keepers run the samples that are left.
+
+Hosts that leave for good cost the keepers the same. If you know that they have left, run `assay reset-peak`. Leased hosts do not count as missing.
+
+Two alerts, `AssayWeightUnbacked` and `AssayWorkFell`, fire early: a flood that grew by 1.25% an epoch raised the first at a share of 51.4%. A slower one may raise only the second. `assay hold` then saves the victims' weights, which otherwise recover within 25 epochs of the flood's end.
+
+Epoch 1, and the first under a new puzzle, set the scale of the weights, so begin them with most hosts running. With over five twelfths of the weight absent, a cartel with nearly half can shrink the table by token claims, and the next epoch's work then makes most of it. By holding its keys back it can make the table up to 4.8 times too large, which slows the fading of all weights.
+
+[The tournament](dust.md) plays that advice for 800,000 one-core hosts. Its slowest strategy settles in 1,658 s with the advised 33 cores a keeper, and in 5,429 s with 8. Honest hosts lose no pay either way.
+
+**What acceptance does not prove**
+
+- Light padding is often accepted. A cartel knows before it opens whether its own slots cover its padding, and if it opens only those claims it is never seen to cheat. Only the pay lost on the others deters it.
+- Above half the weight the odds worsen fast, and second committees then help the attacker. With 55%, 10% of padding passes 5.1e-5 of the time with one committee and 1.8e-4 with two. With 71% it is 4.8e-3 and 0.55. `--escalation-slots 0` turns them off.
+- Acceptance is final, and can come before a claim's 86 votes, or without them.
+- A claimant can give its outputs to validators. They then count as the attacker, and risk their bonds.
+- A claim proves work done for a key, not who did it, on what machine, or that it is still there.
+- If you lower `--small-below` too early, one owner can capture a class: once its keys reach that number, it has committees, and that owner fills them. Only the keepers' two samples then check its claims. Padding still [loses money](classes.md), but false scores pass.
+
+**Not checking**
+
+- A host that never votes keeps four fifths of its pay, though checking would cost it only about a thousandth of its work.
+- A cartel votes on its own claims with no check. With dust, it keeps 96.6% of its pay while it checks nobody else.
+- A key with no claim has no pay to lose, and can abstain while its weight fades. Changing keys for that costs one epoch's pay.
+- A key that owes no slot is paid as if it had done all its duties, and so is every key when the operator cuts a window short.
+- A second committee's slots are owed only if the claim still needs them at the second deadline, so skipping them is usually free.
+
+**Shutting hosts out**
+
+- Flooding or controlling every relay works as a flood does, and an audit cannot see it.
+- An honest machine that changes its key starts from no weight, which lifts all other shares. One with a sixth of all work lifts a cartel from 45% to 53%. A key that its owner replaces keeps its weight.
+- If every host with weight leaves or is punished, the old weights stand until someone scores. That epoch's scores then make the whole table.
+- A host that vanishes without a goodbye loses only a fifth of its weight an epoch, and its slots cast no votes.
+- Whoever holds over 5% of a class's weight can keep `AssayWeightUnbacked` on, at the price of its own pay.
+
+**Delay**
+
+- Over a third of the weight, by abstaining or voting last, holds most verdicts until the deadline, and makes keepers run most samples. Acceptance waits only for the keepers.
+- A claim opened after the midpoint costs its host nothing, but keepers 128 samples or a second committee about 8,000.
+- One unopened claim or missing vote delays the settlement by half the escalation window. The next epoch still begins on time.
+- Whoever keeps most keepers' queues full makes an epoch late.
+- Whoever can cause outages lengthens the epoch by up to twice as much. One near the seal lengthens the work, and a machine that spends the added time under a second key is paid for both: up to half as much again after an outage as long as the work phase, and more with further keys and outages. That is pay for real work, and [every cure](what-a-cheat-still-gains.md) cuts honest hosts' pay instead.
+
+**Crowding**
+
+- Unopened fakes can fill the places that known hosts leave, and displace each newcomer with a lower score. With the default `max_claims`, keeping a host out costs 1,250 to 20,000 times its pay in every epoch.
+- Known hosts keep 15/16 of the places, so keep `max_claims` well above their number. After a flood of over 4 epochs, its victims are newcomers.
+- A keeper's shares go by address and by key. Eight known keys can keep all cores busy. A few dozen addresses can leave no room for an export, and hundreds can fill the strangers' pools or the connections. Known hosts keep their share, but such a flood, or one that fills the links, needs filtering in the network.
+- Behind a proxy all clients have its address, since `X-Forwarded-For` is not read. A greedy client on the *same connection* as honest hosts uses up their share. One that only shares a host's address slows it until its first post.
+
+**The puzzle and the cryptography**
+
+- The default puzzle measures only SHA-256 throughput. A core with AVX-512 scores about twice as much as one with the SHA extensions, and GPUs would widen the gap. So "half the weight" can be far less than half the machines.
+- The odds take each unit to cost the same. A module may have a shortcut or cheap units, and no check can show that it has none.
+- A flaw in the sandbox of wazero or of Assay's interpreter is open to whoever holds the operator's key.
+- Two engines that are wrong in the same way would burn an honest bond. All three share the code that reads a module's file.
+- A module that fails on over half of its units, or on all past some number, lowers the weights. A host that gives up its pay can then keep more of its own.
+- Under a module that never ends, each sample of an opened fake takes a keeper all its steps in each of two engines. If the compiled run takes over 10 s, the fake is given up: it pays only a fee, and can make the next epoch late.
+- Committed outputs are 4 bytes, so a guess is right with chance 2^-32. Tree nodes are 16 bytes, and salted: a collision takes about 2^64 hashes and buys one more guess. The best known way to open a root to a later output takes 2^91. [The argument](compact-opening.md) is not a proof.
+- The BLS library, gnark-crypto, does not promise constant time. Do not share a keeper's cores with untrusted code.
+- The key ceremony is this project's own, and has had no outside review. With `assay init --deal`, one machine sees the whole key.
+- Resharing keeps the group key, so a majority of *old* shares can compute every future seed and sign proofs. The record has each change's deals for good, and a keeper's signing key opens its pieces. So the keys of a majority of any past roster do the same: destroy a retired keeper's `keys/`, and every copy.
+
+### Accidents
+
+| disks and keys | result |
+| --- | --- |
+| Three disks are old copies, with no live majority to refill them, or two on an odd roster; or an operator vouches for an old copy | Acknowledged votes and seen verdicts can be lost. Never put back a raw copy of a data folder: start it empty, or use `assay keeper restore`. |
+| Three disks or three key folders are lost | The record stops for good, and a backup must found a new network. So replace a keeper as soon as it loses its keys. |
+| Four disks are replaced in one epoch, each before the last keeper is ready | Some of that epoch's proofs can be lost. |
+| Every bucket and backup loses an epoch that has left the disks | It is lost: such epochs are only as safe as the stores. Use more than one, or keep the backup elsewhere. |
+| Disks report an fsync that they did not do, and lose power together | The last acknowledged entries can be lost. A host's receipt proves the loss to `assay audit`. |
+| A keeper is put back whole from when it was the only one, and no other reaches it within 2 s | It serves a record of its own until one does, and then exits. What it acknowledges is lost. Empty its data folder before you mend the link. |
+| A keeper missed the replacement of the operator's key, and reaches none that knows of it | It takes a vouch or a renewal from the old key. Start it with the updated network file. |
+| A client's network file lists a removed keeper, and no present one answers in time | It believes whoever has that keeper's keys. Hand out a new file after a removal. |
+| There is one keeper | Its disk and its clock are the record. |
+
+| clocks | result |
+| --- | --- |
+| Four jump ahead | Record time follows. The jump counts as an outage. |
+| Four jump back by over 5 s, or are put right | Record time runs at 63/64 of its speed, and its dates are ahead, until the clocks catch up. It may stand still through an outage, unless two keepers stay up. |
+| One drifts, and only a bare majority runs | Record time follows the leader's clock, if their rates differ by under 0.1%. |
+| A hypervisor pauses most keepers and stops their clocks | They can stamp with the time of the pause, and a late vote can count. |
+| No majority has round trips under 1 s | No clock reading is fresh, so nothing is logged. |
+
+| hosts | result |
+| --- | --- |
+| A host cannot reach a running record, or keepers stay overloaded for longer than an epoch waits | It keeps its bond, but loses as if it were down. Size the keepers for the network. |
+| The leader fails just at the challenge or the seal, or all paths of a host's closing notes do | Hosts can lose a few seconds' work. |
+| A site freezes among very many hosts | A few openings wait up to a minute, so windows shorter than that can lose their claims. |
+| Links between keepers carry only 600 kbit/s; 2 Mbit/s served 300 hosts | Hosts open slowly, and the epoch is late. |
+| A host of version 4 is at its highest score, and an outage keeps its claim out past the usual seal | It does not work on, and can lose half of that epoch's pay or more. |

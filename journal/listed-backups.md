@@ -69,3 +69,15 @@ A link whose target is missing is named, and nothing is made in its place.
 - A feeder can stop payments by writing a false piece, until its access is taken away.
 - Keepers compare only what a new network takes over. False verdicts in an epoch's files show in `assay keeper backup --verify`.
 - Entries in a backup carry no proof that they were committed. With such proofs, a keeper could write over a false piece, and `init` could refuse one.
+
+## The finer rules, as of version 7
+
+**No money leaves before the backup has its entry.** Every order whose effect a new network takes over succeeds only once two keepers have found it in each listed backup. Each first compares the backup's log and last checkpoint with its own. Until then the command exits with 3, and writes no receipt. While none is listed, only keepers with `--backup` wait, for their own. Epochs never wait.
+
+A network of one keeper takes that keeper's word. So does a backup that you list with `--lone-feeder KEEPER`, which then has every confirmed order only if that keeper is sound.
+
+A backup is only as safe as its mount's `fsync`, and no network file system has been tested. While its volume is away, keepers start no other in that folder. It may be moved, and its `archive/` may be a link to another volume. Before you feed a *copy* beside the original, delete the copy's `entries/id`.
+
+`assay keeper backup --config FILE FOLDER` copies once. With `--verify` it also reads back every byte, and compares each epoch with that keeper's. Run that now and then, on two keepers. A backup remembers how many epochs keep their proofs. Only `--keep-openings` on this command's own line lowers that number.
+
+If it names a bad file of the backup's, delete just that file and run it again. Never prune its `archive/`: an epoch is read with the help of earlier ones. If a file only differs from the keeper's, either may be false: first verify on another keeper. If it waits for proofs that are lost, lower `--keep-openings`.

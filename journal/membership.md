@@ -69,3 +69,15 @@ Three keepers and the operator on one 32-core machine at a load of 90 to 150, on
 | the same, 256 at once ([later](interfaces.md) 25 names a call) | not run | 9.3 s |
 
 The last run had a lower load, under which the other commands were about a quarter faster. Making host keys writes a folder and a file for each host with syncs, and happens once in a network's life.
+
+## The finer rules, as of version 7
+
+The old roster stays in force until the new keeper has caught up. The change is then one step. So **replace a faulty or stolen keeper, and do not remove it first:** that leaves an odd number. From six, `add` and `remove` therefore need `--force`, unless the network was founded with an odd number and states no sites. A roster that grows to six bears a liar once five have followed the change. With `--wait 10m` the command succeeds only then, so start the new keeper meanwhile.
+
+- The running keepers that stay must be a majority of the new roster, but a lone keeper may always get a second.
+- One change runs at a time. If the new keeper never starts, `assay keepers remove` with its ID undoes the change. Replacing the operator's key cancels it too.
+- Keepers rewrite their own network file, so its folder must be writable. Otherwise they show `no seed share` after a change.
+- A replaced keeper has its vote and its seed share until its successor runs. Wipe its `keys/` then, since they open its old shares from the record.
+- A keeper makes a lost or damaged share again from the record.
+- A keeper that was down catches up by itself, however many changes it missed. If it has restarted and the others have no quorum without it, vouch for it.
+- IDs are never reused. To move a keeper to another address, replace it.

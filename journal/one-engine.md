@@ -86,3 +86,20 @@ The checks stay, since they are part of the sandbox and cost a tenth. I had hope
 What is left is more checking power: keepers' runners, which may stand for other machines, and a faster second engine, since the bonded samples of 400,000 claims alone take 35 cores 570 s.
 
 The interpreter's loop stayed [a patch](../experiments/interpreter), and [a faster second engine](faster-second-engine.md) took its place. [Distrust is now stored](engines-that-fail.md).
+
+## The finer rules, as of version 7
+
+- **Samples 0 and 1 are *bonded*.** Everyone runs them in the compiler and in Assay's own interpreter, and wazero's interpreter breaks a tie. That takes several times as long as a unit of work, and much longer on arm64, which lacks the interpreter's assembly.
+- **The other 126 run in the machine's fastest engine,** once that has passed a *trial*: it must match two engines on 1,024 secret random units. Until then, and for any disputed sample, two engines run. A host gives the trial only its spare cores, and needs none for its own claim. The file `trials` keeps it until the module, cost, release or processor changes.
+- **Keepers also run secret samples in two engines,** in proportion to each claim's score: two for an average claim, falling to an eighth of one in a class of 2,048. Once a keeper's engine is outvoted, that is at least 16.
+- **An engine that two others outvote** no longer runs that module alone. The unit is kept in the file `outvoted`, and after a restart the engine must get it right. A runner then does no more work either. If that was a sample of the host's own claim, it leaves the claim unopened.
+
+A claim that is false only in an unbonded sample costs what an unopened one does, and a vote for that sample a fifth of the epoch's pay. Under rules 7 a validator is forgiven that once in 1,000 epochs, so a bug that it then finds costs it nothing. A bug that the checkers share can get a wrong sample accepted:
+
+| the bug strikes | a claim that uses its outputs, even if they cost no work |
+| --- | --- |
+| 1% of units | gains nothing: the bug passes a trial with chance 3e-5 |
+| any share of units, at random | gets a wrong sample past one machine with chance 4.3% at most, which is for one unit in 1,100. It saves 0.1% of the work. |
+| only units that the claimant can choose, such as a narrow range of numbers | passes until a secret sample shows the bug. By then it has gained, on average, half an average claim, or eight in a class of 2,048. It then passes with chance `r^18`, where `r` is its share of real work. |
+
+A machine with no result for a sample casts no vote on that claim. Only the limit on steps bounds the interpreters. An audit runs keepers' samples in two engines, and says if its own compiler is wrong.

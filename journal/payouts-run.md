@@ -56,3 +56,13 @@ A keeper cannot see a debit that is unsent, and "something is due" is true in ev
 `deploy/payout_test.go` and its neighbours run the program against keepers and the bank in `deploy/testdata`, which refuses, drops, delays and bounces rows. They kill runs ever later, start two at once, and found the network again.
 
 systemd itself has not run the unit.
+
+## The finer rules, as of version 7
+
+Only the report counts, so take it from the bank's own statement. If an ID has several lines, print the oldest first. The run exits with 4, until the report is right, if an amount differs, an ID is `sent` twice or after its return, or a sent payment is no longer reported. For a return that comes later than `--watch`, run once with a longer one.
+
+A return is a credit under the payment's ID, so add that, the key and the amount to the auditor's list. If the host has become a machine since, its owner gets the amount. For a machine that you have not named, the run names the owner and credits nothing, as a thief can adopt the key of a closed account. Ask the host whom to pay, and give `--return-to ID=ACCOUNT`.
+
+The run also takes over the files `NAME.csv`, `NAME.paid` and `NAME.sent` of the shell script that version 6 had, and renames the first. Their payments keep the IDs `NAME-ACCOUNT`, which your program must report too. Stop that script before the first `assay payouts rekey`, or it gives your bank tags for addresses.
+
+| the folder, or its newest files | Put back the latest copy, and wait until the last payout's epoch has settled. | reads the payouts from the record, and asks the bank about those within `--watch`. It names, and never sends, one from before a refounding, or whose addresses the rules did not check. |

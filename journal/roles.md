@@ -41,3 +41,14 @@ One test wanted a stranger's refusal to void the operator's earlier try under th
 - Keys of one role can take each other's IDs. That is what a role is for.
 - A thief who knows an order's exact content can give it first, with rows left out. The repeat then says which rows those were.
 - For a granted key, other amounts under another role's ID are a new order, also when that was a slip.
+
+## The finer rules, as of version 7
+
+A granted key works through relays, and moves at most its limit in any 24 hours. No grant covers keys, keepers, relays or settings. `assay keys payments` names one key that may debit with no limit. That and `assay keys revoke-payments` take the right to debit from all granted keys. A grant of that right restates the payments key, so it voids that key's debits and other such grants that are signed or drafted but not yet logged.
+
+**An order's ID belongs to the role of its key.** The same order again is a repeat, whichever key signs it, and the same amounts in another form are refused. Other rows under its ID are refused to keys of the same role, and to all if the operator's key gave it. The operator's own key needs `--force` for them.
+
+- A key's role is its first right of `debit`, `reward`, `deposit` and `lease`, so a replacement with the same rights has the same role. Give two services with the same rights a `--role` each.
+- If a thief has used IDs that you need, grant the next key a new `--role`.
+- The auditor calls a second order under an ID `ID (order 2)`, and only a row of that name confirms it.
+- An ID from before rules 7 is closed to every role. If a key that could not debit took it, `assay debit` uses `ID (debit 1)`.

@@ -45,3 +45,15 @@ With real processes and 120 s, a runner of 2,000 units a second and a steady 1.3
 The seal no longer kills the runner, so the code that started it again for the opening is gone.
 
 **Tests.** `TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes` and `TestManyCopiesOfARunnerWorkAndAreNotLate`, whose least shares are raised to just under the new ones.
+
+## The finer rules, as of version 7
+
+- `COUNT` grows, up to 1,048,576, until a request takes 3 to 10 s, and shrinks towards the seal. Within that it takes eight times the latency. A latency of up to 3 s costs its share of that, and about four small requests in each epoch, and a second copy on the device hides it. A restart of the host loses the requests under way, and begins with small ones again.
+- The runner also checks unbonded samples, with a `COUNT` of 1, if it passes the trial and is faster than the module.
+- `assay keeper` and `assay audit` take the same flags. Large networks' keepers need one if their compiler is outvoted. `--memory` does not count its copies.
+
+| if the runner | the host |
+| --- | --- |
+| is wrong on one of 16 units at its start, or gives zeros for a sound unit | works with the module for that epoch |
+| exits, writes anything else, takes a minute to start, or is 3 s later than three times its usual time | works with the module, and restarts it after 1, 2, 4, … seconds |
+| got one of the claim's samples wrong | leaves the claim unopened, keeps its bond, and drops the runner until a restart or a new puzzle |

@@ -111,3 +111,11 @@ The new ones worked on to a score of 1,906, and got 9,584: epoch 1 scales the we
 - **A restart has dealt with its outage.** With phases of 2 s, the new one ended before hosts were back. The clock now stays before the outage, which then gives its grace to the new window.
 - **A post that is proposed before a heartbeat is logged before it.** A model that tested a faulty leader had it drop claims and pass heartbeats, and the time counted as served. A heartbeat now waits for earlier posts' results, and a post that is given up takes back the service since. That costs one more commit while posts are under way. The figures above are from before this.
 - **Two planted bugs were caught.** The schedules had failed for another reason. Once that was mended, one took 1,042 schedules and we replaced the other with one like the original bug. The first now has a check of its own.
+
+## The finer rules, as of version 7
+
+An epoch's windows count only the time in which hosts were served. Each keeper logs *heartbeats* that say when it served, and a window closes once a majority's have reached its end. A keeper does not serve while it has no leader, lags, is overloaded, is paused for over 2 s (0.25 s across the seal), or holds posts for 2 s more than twice the usual time. Nor does it while no keeper can store proofs, or record time jumps by over 5 s.
+
+Phases under 40 s shorten those times. An *outage* is a time in which most keepers did not serve. It puts off every open deadline by its length, and by as much again, up to 30 s, for hosts to come back. But it puts the seal off to no more than a quarter of the work phase after its end, or 10 s, or two fifths of the phase after the usual seal if it outlasts that. Work needs no keeper, so one that ends well before the seal moves nothing. `assay status` shows what outages have added.
+
+Hosts keep their work and their pay, and no duty is excused. One whose claim is held up works on, since its funds and `--max-score` limit only its pace. The work starts again, at most three times an epoch, only after an outage that is longer than the work phase, or that kept most keepers from telling hosts the challenge. Outages under 5 s apart add up, if the last outlasts the work that was served. After an outage, a challenge waits up to 3 s for hosts to come back.

@@ -114,3 +114,29 @@ of 23 to 80. All passed, with 555 faults.
 crashed, after 336 and 401 s, on one bug: a share whose purpose was neither challenge nor seed was signed as the one and
 applied as the other. No keeper makes such a share, but a doctored export crashed the audit. The ledger now refuses it,
 both inputs are kept as tests, and both targets then passed their ten minutes.
+
+## The finer rules, as of version 7
+
+A run has *stalled* if an epoch takes over one period (21 with `surprise`), plus twice the length of its phases and faults, plus 2 minutes. A failed run's folder is kept.
+
+Links are TCP proxies inside `assay run`. A cut one holds data back, and reports no error. After `isolate` the data waits for TCP's next retransmission, which can take as long again as the fault. A lost chunk arrives 200 ms late, and so does all behind it. The shrinking of TCP's window is not modelled.
+
+These figures cover honest hosts, silent ones too. They leave out a host in each epoch in which it is offline or shut out, or in which a fault kills, pauses, starves, hangs or cuts off its process. Faults of keepers and relays leave nobody out.
+
+In a calm epoch a host is paid for its score, at full weight, and for the duties that it means to do. With `steady_work` that is [an estimate](lost-pay.md), less the links' delays and 25 ms. For an exact figure, compare `honest_pay` with a run without faults.
+
+### What the checkers work out
+
+The checkers share no code with the keepers' rules. From what clients wrote down, they work out each slot's mark, each claim's cover, and every weight, reward, offence, statement and payout. For an epoch that has up to 1,000 claims, or whose seal or deadline moved at all, they also recount the exported log.
+
+- Up to about 500 statements are read in full after the last epoch. Do not debit hosts by hand during a run, or P10 is reported.
+- P8 also searches keepers' logs and clients' answers for leaked outputs, of the claims that the observer asked about and up to 8,192 others. It finds two neighbouring outputs anywhere, but a single one only as a whole field.
+- P11 is judged only if a history names a faulty keeper, whose answers the other checkers then leave out.
+
+On Linux, host processes run at nice 10 below the keepers, except in a soak or with `--equal-priority`, peak memory and CPU waits are read from `/proc`, and no process outlives `assay run`, even if that is killed. Other systems get none of these three.
+
+A schedule has 3, 5 or 7 keepers, 300 to 800 hosts and two epochs, each with 2 to 6 faults. With `--majorities` it has 1 to 7 keepers, one-way cuts, a wrong clock and a missed removal. A seed repeats the schedule, but not the timing of real processes. One needs up to 15,000 open files, and waits until those are free.
+
+A schedule fails if it breaks a promise, stalls, accuses a keeper, loses an honest claim that was not shut out, or keeps out of a seal a host that has not failed. With `--bad-days` it also fails if work starts again, or honest hosts lose 0.1% of their pay, or one 5% of an epoch's. From seed 101 on, a frozen site or a dead or faulty relay is aimed at the challenge or the last notes. Its folder is then kept under `soak/`.
+
+`--load 7` adds 7 busy threads for each core. Every schedule must still pass. With `--equal-priority=false` too, hosts get too little time to work, but the promises must hold.

@@ -1,8 +1,238 @@
 # The timing rules of keepers, clients and relays, in full
 
-The manual says what an operator or a host can observe: when [a keeper lags](../docs/faults.md#a-keeper-that-lags), when [a call is hedged](../docs/limits.md#late-calls), and [how a relay paces its calls](../docs/relays.md#pace). This page has the finer rules behind that, as of version 5. Nobody can set them, and the code is their authority. The reasons are in [Health means progress](lagging.md), [One hedge](hedge.md), [What a hedge may go by](hedge-by-facts.md), [One memory limit](one-memory-limit.md) and [Relays](relays.md).
+The manual says what an operator or a host can observe: when [a keeper lags](../docs/faults.md#a-keeper-that-lags), when [a call is hedged](../docs/limits.md#late-calls), and [what a relay can do](../docs/relays.md#what-a-relay-cannot-do). This page has the finer rules behind that: first as of version 7, and then those of version 5. Nobody can set them, and the code is their authority. The reasons are in [Health means progress](lagging.md), [One hedge](hedge.md), [What a hedge may go by](hedge-by-facts.md), [One memory limit](one-memory-limit.md) and [Relays](relays.md).
 
-## What a call costs, in memory
+## Version 7
+
+| word | meaning |
+| --- | --- |
+| address | an IPv4 address, or an IPv6 /64 |
+| known key | the operator's key, or that of a known host, or of any host that votes with weight. An owner's key counts in an order about such a host. |
+| stranger | any connection, until a known key has changed the record by a post on it, or a host with weight has signed its stream. A key counts only for its latest connection. |
+
+### Sizes
+
+| what | limit |
+| --- | --- |
+| votes in a ballot; claims in one `GetBriefs` | 4,096 |
+| transfers in an order | 10,000 |
+| rows of a file that goes live | 1,048,576 |
+| bans in an order; a ban's reason | 1,000; 200 bytes |
+| a module | 1 MiB, with limits of its own |
+| an owner's machines | 4,096 |
+| classes beside `main`; keys with a grant | 16; 64 |
+| the quota of a granted or payments key | `--quota` rows a day, refused or not; each order and new account adds 32. It is 1,000,000 by default, or 65 × (limit + 32) if that is less. The payments key, and a grant that states none, as before rules 6, have 10,000,000. |
+| its transfers, leases, freezes and bans in one epoch | 400,000, and 8 more for each account. Each further hour adds 10,000. An order counts as at least 4, and a transfer that both credits and debits as 2. |
+| the transfers and leases of all such keys in one epoch | 1.5 times that. The operator's own have no bound. |
+| an owner's tokens; a host's instructions in an epoch | 16; 8, and one to close |
+| an owner's orders in an epoch, or an hour of it | 16, plus 4 for each of its machines; and none after 16 refusals |
+| changes of machines in those orders | 256, plus 4 for each machine |
+| replacements of the operator's key | 32, and 8 more for each of up to 4 recoveries |
+| posts of one claim | 8 in each quarter of the work phase |
+| orders' IDs | kept for good, in every checkpoint: about 50 bytes and the ID for each order |
+| a host's name; an order's ID | 128 bytes |
+| `page_size` | 1,000; the default is 100, and more is cut to the limit |
+| `claims` in one `ListHosts` | 500 |
+| `hosts` in one `GetAccounts` | 25 |
+| searched for one page | about 1,000 files by `ListHistory` or `ListStatement`, and 4,096 accounts by `ListAccounts`. So a page may be short or empty, and have a next one. |
+| facts in one message of `StreamFacts` | 512 |
+| a page of the feed | 8,192 items, of 64 epochs. A keeper keeps 128 MiB of small epochs for it in memory, and 4 million items of large ones in `feed/`, at up to 100 bytes each; always at least two epochs. |
+| facts in one request for proofs | 8 |
+| statement lines in one request for a proof | 100 |
+| a page of weights | 4,096 rows |
+| questions that a keeper carries to others | 8 at a time, with answers of 1 MiB |
+| request headers | 8 KiB |
+
+### Memory
+
+`assay keeper --memory` is the one memory limit, of at least 1 GiB. The default is `GOMEMLIMIT`, or else three quarters of the machine's or container's memory. Set it if the machine runs anything else.
+
+| part of the limit | is for |
+| --- | --- |
+| 30% | garbage, and the program's code |
+| up to 40% | connections, at 96 KiB each. The open-file limit, less 384, also bounds them. |
+| as much as it takes | the record |
+| up to 25%, or 50% with several classes | samples being checked: each takes its cost under `argon2id`, and 64 MiB under a module. With too little, some threads check none. |
+| up to 12.5% | trials of modules as an epoch opens, for all classes together |
+| the rest, and at least 10% | calls |
+
+So a keeper stays within its limit while the record, connections and samples need under 60% of it. The record grows with funded hosts and owners' machines, and in the open epoch by about 220 bytes for each transfer, 50 for each lease and 1,100 for each order. Once those take a quarter of `--memory`, the operator's own transfers and leases get `OVERLOADED` until the epoch settles. Lists keep up to 50 MB of accounts' earlier states, and 4 KB more for each account. Socket buffers and the file cache are outside the limit. The keeper paces its own garbage collection unless `GOGC` is set.
+
+### What a call costs
+
+A keeper reserves memory for a call before it reads the body: 32 KiB, and a multiple of the body and the answer. A body of unstated length counts as the largest allowed.
+
+| kind | calls | largest body |
+| --- | --- | --- |
+| ballots | `PostBallot` | 128 KiB |
+| openings | `PostOpening` | 256 KiB |
+| claims | `PostClaim`, `PostNote`, `PostGoodbye`, `PostInstruction`, `PostEnrolment` | 2 KiB |
+| orders | `PostOrder` | 2 MiB |
+| polls | `Watch`, `GetBriefs`, `GetProgress` | 64 KiB |
+| operator's calls | `Reshare`, `Prepare`, `Renew`, `Vouch` | 1 MiB |
+| questions | `Ask`, through a relay | 2 MiB and 1 KiB |
+| batches | a relay's `Forward` | 4 MiB, and 1,024 fields |
+| batches of notes | a relay's `PassNotes` | 521 KiB, and 1,024 notes |
+| feeds, lists of relays | `Follow`, `OfferRelays` | 512 KiB |
+| streams and feeds of bulletins | `StreamBulletins`, `FollowSigner` | 1 KiB |
+| subscriptions, exports, downloads | `StreamFacts`, `Export`, files of results | 2 KiB |
+| reflections, scrapes, look-ups | everything else | 4 KiB |
+
+Exports share a tenth of the memory limit, and take 16 MiB and 600 bytes for each account, order ID and cutoff. One that needs more runs alone, so a slow reader delays the others. One that stalls for 5 s while another waits is ended.
+
+### Decoding
+
+Two bytes of protobuf can decode to hundreds. So a message is refused if its structs and lists would take more than this, apart from the contents of its strings and bytes:
+
+| message | room |
+| --- | --- |
+| a refusal, or a roster that keepers exchange | 1 MiB |
+| a client's binary request | 8 MiB |
+| a message of the log, or a proposed entry | 16 MiB |
+| an answer to a client or relay | 64 MiB |
+| a row of an archive | 64 MiB, and 16 times its size |
+| a checkpoint that a keeper asks for to replay an epoch | 512 MiB |
+
+A message between keepers may have an eighth of `--memory`, up to 512 MiB, and one of proofs 32 MiB. Any one part of an archive's file that it fetches may unpack to a tenth of `--memory`, or 1 KiB for each account and order if that is more. Each keeper may send another proofs for 16 epochs that are neither kept, open nor next.
+
+A relay copies a weight table of up to 4,194,304 hosts. With more, validators get their briefs from the keepers, 10 s late.
+
+### Pools
+
+| pool | share of the memory for calls | who may use it |
+| --- | --- | --- |
+| first calls | 8/32 | any connection, up to 256 KiB |
+| known hosts | 15/32 | a connection, up to 1 MiB for each of its known keys |
+| shared | 8/32, at most 768 MiB | any call |
+| refusals | 1/32, at most 128 MiB | a call that found no room |
+
+A call tries the first three in order. Outside the known hosts' pool, one address can take 38%, and `n` greedy ones leave about `1/n` free. A call that finds no room gets `REASON_OVERLOADED`, or its connection is closed if even that finds none.
+
+A call has *stalled* if, in 5 s, its client sends under 4 KiB or reads under 64 KiB. Once a pool is over half full, the keeper closes stalled calls' connections.
+
+### Cores
+
+| client | share of the keeper's cores |
+| --- | --- |
+| the strangers at one address | an eighth, and less while all strangers want over a quarter |
+| a connection with known keys | a further eighth for each key |
+| a listed relay | as much as 128 known keys, and the same for memory. Strangers behind it get half of that memory. |
+| all reads of the record | a half |
+| all requests for proofs, but of weights that are signed already | 5% of one core |
+
+A client over its share is slowed, not refused. Among the strangers of one address, the connection that has caused the least work goes first. A client is [charged](tuning.md#cores) about 0.1 ms a call, 0.25 ms a look-up in the archive, 0.75 ms more for a ballot of a settled epoch, 1 ms for a proof of weights and 2 µs for each row of it, 0.2 µs for each later change that a look-up leaves out and 4 ns a byte, and can save up half a second. So on 8 cores, one address may make about 8,000 small calls a second, or export 250 MB a second.
+
+### Pace of posts
+
+Posts wait in one queue. A post is *under way* from when it leaves that until this keeper has applied it.
+
+| what | limit |
+| --- | --- |
+| posts under way | as many as finished in the last second, plus 1,024, and at most 16 MiB |
+| one key's posts under way | 16 ballots, 256 operator's orders of up to 4 KiB (4 with one ID) and 4 others; then "retry in 100 ms" |
+| a new post's expected wait, once the queue has not been empty for 5 s | 20 s; then "retry in 3 s" |
+| the actual wait of any post but a newcomer's | 25 s; then the same |
+
+Known keys' other posts go first, then ballots, then newcomers' posts, and each gets at least one turn in eight. Within each, addresses and their connections take turns. A post that cannot count never enters the log.
+
+If a seal has over 256 newcomers, and over one for every 8 known hosts, newcomers' posts wait until 99.5% of known hosts have a verdict. That wait ends within 10 s of the seed, and a twelfth of the validation phase.
+
+### Rations
+
+One keeper can make the others store only so much. Posts and rulings are *useful* if they change the record, as a refused order does by becoming void.
+
+| what | ration |
+| --- | --- |
+| its proposals for the log | 64 MiB at each keeper, refilled by 8 KiB a second and by twice the useful bytes of all keepers |
+| its entries as leader | that, times the number of keepers; then it is replaced |
+| proofs of the open epoch | 128 MiB, and two of the largest proofs for each claim |
+| proofs of all earlier epochs; of all later ones | 128 MiB each |
+
+### Connections and time
+
+| what | limit |
+| --- | --- |
+| connections to its peer port that are not yet known to be a keeper's or a checker's | 64 |
+| connections to a port for metrics, profiles or enrolment | 64 |
+| TLS handshakes computed at one time | one for every two cores; addresses take turns, and wait at most 15 s on the API |
+| calls on one HTTP/2 connection | 4,096 |
+| a TLS handshake, or an upload that makes no progress | 30 s. Progress is 512 bytes in frames. In HTTP it is 4 KiB, in whole TLS records. |
+| `wait_ms` | 30 s; more is cut to the limit |
+| a call, until its answer is read | 60 s; `Ask` 3 minutes; `Export` and downloads 1 hour; `StreamFacts` none |
+| an idle connection | 5 minutes |
+| waiting posts, polls and streams once the keeper has lost its leader | at most 1 s, then `REASON_UNAVAILABLE` |
+| a post that does not appear in the log | 15 s, then `REASON_UNAVAILABLE` |
+
+At the limit, a new connection displaces the longest idle one, or else the newest, of the address that has the most.
+
+Keepers replace a leader that is silent for 0.5 s. The record's protocol has the other times, and how they stretch.
+
+### How the client picks a keeper
+
+Hosts, commands and the Go package `client` rank the keepers, or the relays, by a hash of their own, and call the first. They go back to it a minute or two after a move.
+
+The client moves on as Retries advises, and stays with an overloaded keeper for 4 s, or up to a minute if that recurs. It gives a try up after 30 s of silence. A call goes on for 10 s after its first failure, with random pauses that grow from 50 ms to 3 s. When a quorum returns while two keepers still refuse, a client may take 6 s to find it, or longer if they ask it to wait.
+
+A host keeps two *paths*: connections to servers in different sites, if the operator has stated those. With up to 10,000 hosts it keeps three, if that leaves each server at most 8,000. Bulletins and closing notes take all of them.
+
+The client honours `HTTPS_PROXY`, with an `http://` or `socks5://` URL, and `NO_PROXY`. Keepers and relays call keepers with no proxy. A keeper's address in the network file may be a TCP forwarder's, and is kept through changes of keepers. If a forwarder loses a dial in an outage, a relay or a client dials again within 4 s. A client takes 7 s before its first answer, and 15 s in a crowd.
+
+### Late calls
+
+A late call is copied to the next server, in another site if there is one, and the first answer counts. The *delay* is three times the client's quickest answer, and at least 250 ms. Its *patience* is an eighth of the open phase, from 2 s to 30 s.
+
+| a call's server | the copy leaves after |
+| --- | --- |
+| has lied, or its stream has fallen behind | no time |
+| answers no ping | the delay, and 0.05 ms for each host of one server, up to 2 s more. A client with streams waits at least 2 s, unless the next row says less. |
+| answers pings | 2 ms for each host of the network: at least the delay, and at most the patience. An upload gets the patience, and 250 ms for each KiB. Openings and ballots get at least 0.2 ms a host, up to a quarter of the window or 150 s. |
+
+- Each further copy waits longer. While servers answer pings, a client may lose three copies at once, and one more every 10 s. A full uplink, or other servers that are as slow, hold a copy back. Exports and parts of a module leave only a silent server.
+- A host's late call keeps to its paths for 2 ms a host, up to 15 s or a quarter of a post's time, before it dials a further server. A new host's has all of that, and so has one from each sign of life on a path, until it is overdue.
+- After a claim that took 250 ms longer than a reading of the clocks, a host sends its next by all paths.
+- A post that finds the keepers' queue full waits up to 2 ms a host, and at most the patience. It goes on until its deadline.
+- **The longest wait of a post,** while one listed server is sound and the rest are frozen, down or out of service, and even if every connection is dead: three quarters of the time that it has left, 1 s, 0.5 s for each server and 0.1 ms for each host. One that is overdue, as in an outage, counts as having a minute left. Round trips come on top.
+- A server with no room holds a post for at most a quarter of the time left. One that answers pings and drops the post holds it for at most half, or 2 s, unless the delay is longer or the client's uplink is full.
+
+### A keeper that lags
+
+A keeper can answer the others and still get nothing done. So each compares itself with them, and *lags* if, for 2 to 10 s, it applies nothing, gets under a quarter of the processor time, has round trips of over 1 s to a majority, or cannot store proofs. It also lags while it is 10 s behind, stays on one entry for a minute, or does not know record time. [The journal](tuning.md#a-keeper-that-lags) has the exact rules.
+
+It then fails `/readyz` with the reason, gives up the lead, and answers `unavailable` until it has caught up. Only the status, metrics, vouching and renewals still work. A load that slows all keepers alike makes none lag. Nor does a bad link to the leader alone: that keeper fails `/readyz`, but serves through the others, with posts that take up to 1.5 s. An archive that hangs stops a keeper once three settled epochs wait for it.
+
+### Pace
+
+A relay sends no faster than the keepers answer. Calls wait in the relay, where addresses take turns, and known hosts have places of their own. It resends what an overloaded keeper refuses, and refuses calls only when its own memory is full.
+
+| calls | largest request | at the keepers at once |
+| --- | --- | --- |
+| `Watch`; `GetBriefs` | 1 KiB; 24 KiB | 4,096 |
+| claims | 1 KiB | 8,192 |
+| ballots | 64 KiB | 2,048 |
+| openings | 256 KiB | 512 for each keeper |
+| orders | 2 MiB | 1 |
+| instructions, enrolments, goodbyes | 1 KiB | 512 |
+| lists, facts and pages of the feed | 4 KiB | 16 |
+| other look-ups | 4 KiB | 64 |
+| either, once a keeper says that it needs its bucket | 4 KiB | 64 more |
+
+With over 16 relays, each keeps fewer at the keepers, down to an eighth. Batching adds up to 20 ms, or 100 ms while keepers are slow or a poll has no news.
+
+A relay passes over a keeper that is silent for 1.5 s, or [sooner](tuning.md#pace) if the others are clearly faster. With nothing to pass on, it looks only every 2 s. One that no keeper has served for 3 s answers only the look-ups that need no quorum.
+
+### Streams of bulletins
+
+`StreamBulletins` sends the newest bulletin at once, then each that has a new `revision`, and otherwise the newest every `beat_ms`: 1,000 to 30,000, and 15,000 by default. The revision of `PHASE_CHALLENGE` waits for the beat, since the challenge follows at once. The heaviest hosts get a revision first, and streams that are marked `spare` last. A server with no bulletin yet refuses as `UNAVAILABLE`.
+
+The Go client keeps a stream on each of its paths, and reads the clocks at each one's start, 6 to 12 s before each seal, and at least every hour. A running record has an entry every 5 s. So a stream is late if its newest bulletin is over 10 s old when its beat is due. The client ends it at once if its server is silent, and otherwise 30 s later. It replaces that server if another stream is on time, or if a new stream does not open within 30 s. Its calls leave a server that is 2 s behind another with a revision. Each limit grows by 0.2 ms for each host of the network.
+
+It takes briefs from one keeper, since a ballot that rests on false ones is refused. After such a refusal, or an answer that leaves some out, it asks another. Two must call a claim done.
+
+While it has no stream, as under rules 6, it polls by both paths. It works on the first challenge that it can verify, and acts on all other news once two keepers have given them.
+
+## Version 5
+
+### What a call costs, in memory
 
 A keeper reserves memory for a call before it reads the body, and frees it once the answer is sent. It reserves 32 KiB, plus
 what the table adds, plus four times the answer if that is over 4 KiB. A body of unstated length counts as the largest allowed,
@@ -16,7 +246,7 @@ and over HTTP/2 it is read before the call begins.
 | orders | `PostOrder` | 2 MiB | 64 × body |
 | polls | `Watch`, `GetBriefs`, `GetProgress` | 64 KiB | 8 × body |
 | operator's calls | `Reshare`, `Prepare`, `Renew`, `Vouch` | 64 KiB | 64 × body |
-| questions | `Ask`, [through a relay](../docs/relays.md#pace) | 2 MiB and 1 KiB | 3 × body. Room for briefs is taken before a keeper is asked, and is held until it answers. |
+| questions | `Ask`, through a relay | 2 MiB and 1 KiB | 3 × body. Room for briefs is taken before a keeper is asked, and is held until it answers. |
 | batches | a relay's `Forward` | 4 MiB, and 1,024 fields | 4 × body, 64 × any order in it, and 4 × each part of the answer while that is sent |
 | feeds | a relay's `Follow` | 512 KiB | 64 × body, and 4 MiB |
 | lists of relays | `OfferRelays` | 512 KiB | 64 × body |
@@ -49,7 +279,7 @@ connection is closed. Refusing a [framed call](../docs/api.md#framed-calls) take
 
 A client cannot hold memory by being slow. A call has *stalled* if, in 5 s, its client sends under 4 KiB of the body or reads under 64 KiB of the answer. Once a pool is over half full, the keeper closes the connections of stalled calls in it.
 
-## Cores
+### Cores
 
 Each client has a share of the keeper's cores. All strangers at one address share an eighth of them. A connection gets a further eighth for each of its known keys.
 A listed relay's connection counts as 128 known keys, for cores and for memory. Its batches of strangers' questions, which it marks with the header `Assay-Strangers`, leave half of that memory free, and half of the known hosts' pool.
@@ -74,7 +304,7 @@ An idle client can save up half a second of its share.
 So on 8 cores, one address may make about 8,000 small calls a second, or export 250 MB a second.
 Besides that, all reads of the record together use at most half of the cores, and all requests for proofs 5% of one core.
 
-## How the client picks a keeper
+### How the client picks a keeper
 
 Hosts, commands and the Go package `client` all work alike. Each client ranks the keepers by a hash of its own, and sends all its calls to the first. When it moves to another keeper, its long polls move with it.
 It closes the old connection once the other calls on it have ended. The same holds for [relays](../docs/relays.md).
@@ -128,7 +358,7 @@ The *delay* is three times the client's quickest answer, and at least 250 ms. It
 - Streams and parts of a module are not sent twice. After a quiet second, a call for the status is hedged in their place.
 - An order that was sent twice is carried out once, and may be answered as `repeated`.
 
-## Proofs
+### Proofs
 
 The log holds an opening's outputs and the SHA-256 of its proof. The proof, which only audits read again, is kept beside it.
 
@@ -150,7 +380,7 @@ with openings waits up to 20 s for it, and then answers `unavailable`. A proof t
 A keeper that starts is ready once it has every proof that any keeper has, so the next disk can then be replaced. While a proof that it
 lacks may be on a keeper that does not answer, it waits until that one returns or is removed.
 
-## A keeper that lags
+### A keeper that lags
 
 A keeper can answer the others and still get nothing done. Keepers tell each other five times a second how far they have
 applied, how much processor time they have lost, and whether the other's messages arrive. A link is *sound* if beats with a round trip
@@ -180,7 +410,7 @@ A leader also resigns once an entry has been overdue, or the time unknown, for 5
 
 Each such resignation doubles that keeper's limit, up to 80 s, until 5 minutes pass without one. So does each term past the second that its election took. The limit also grows by the time of three writes on the quickest majority, and no election begins until a majority have stored their votes of the last. So disks that are all slow cause only a few elections.
 
-## Exports through a relay
+### Exports through a relay
 
 An export through a relay ends well only with the right epoch's last checkpoint, after that checkpoint's last entry and all its facts. Otherwise the client goes on from another relay:
 
@@ -192,11 +422,11 @@ An export through a relay ends well only with the right epoch's last checkpoint,
 | refuses it for good | Every other relay is asked once. |
 | has sent a beginning that the keeper does not confirm when the export [resumes](../docs/api.md#exports) | `Export` ends with `client.ErrExportAgain`. `assay export` begins its file again, up to four times in all, and fails if it writes to standard output. |
 
-## Pace
+### Pace
 
 A relay sends no faster than the keepers answer. It gathers questions into batches by kind, and each kind may have only so many at the keepers at once. The rest wait in the relay, where addresses and connections take turns.
 
-If a keeper is overloaded, the relay waits and sends again, so a host uploads only once. When the relay's own memory is full, it refuses calls before reading them, as a keeper [does](../docs/limits.md#pools).
+If a keeper is overloaded, the relay waits and sends again, so a host uploads only once. When the relay's own memory is full, it refuses calls before reading them, as a keeper does.
 
 | kind | calls | largest request | at the keepers at once | least gap between batches |
 | --- | --- | --- | --- | --- |

@@ -43,3 +43,7 @@ With a work phase of 4 s, through a relay, one run each:
 | the first hook hangs | 3.7 s, at the seal |
 | all keepers are frozen | 7.7 s |
 | host and guard are killed | 0.8 s from the host's restart |
+
+## The finer rules, as of version 7
+
+The second runs when the work ends, after two phases' time in an outage, when the host dies or freezes for 10 s, and at every start. It is repeated until it exits with 0, even after the host has stopped. If the first program failed or was cut short, it is also repeated for an hour, in case the pause lands late. So it must exit with 0 if nothing is paused. A second process runs both. If that is killed with the host, the job stays paused until the host restarts. So the shipped unit stops only the host, by `KillMode=process`.
