@@ -14,24 +14,14 @@ The manual says what an operator or a host can observe: when [a keeper lags](../
 
 | what | limit |
 | --- | --- |
-| votes in a ballot; claims in one `GetBriefs` | 4,096 |
-| transfers in an order | 10,000 |
 | rows of a file that goes live | 1,048,576 |
 | bans in an order; a ban's reason | 1,000; 200 bytes |
-| a module | 1 MiB, with limits of its own |
-| an owner's machines | 4,096 |
-| classes beside `main`; keys with a grant | 16; 64 |
 | the quota of a granted or payments key | `--quota` rows a day, refused or not; each order and new account adds 32. It is 1,000,000 by default, or 65 × (limit + 32) if that is less. The payments key, and a grant that states none, as before rules 6, have 10,000,000. |
 | its transfers, leases, freezes and bans in one epoch | 400,000, and 8 more for each account. Each further hour adds 10,000. An order counts as at least 4, and a transfer that both credits and debits as 2. |
 | the transfers and leases of all such keys in one epoch | 1.5 times that. The operator's own have no bound. |
 | an owner's tokens; a host's instructions in an epoch | 16; 8, and one to close |
 | an owner's orders in an epoch, or an hour of it | 16, plus 4 for each of its machines; and none after 16 refusals |
 | changes of machines in those orders | 256, plus 4 for each machine |
-| replacements of the operator's key | 32, and 8 more for each of up to 4 recoveries |
-| posts of one claim | 8 in each quarter of the work phase |
-| orders' IDs | kept for good, in every checkpoint: about 50 bytes and the ID for each order |
-| a host's name; an order's ID | 128 bytes |
-| `page_size` | 1,000; the default is 100, and more is cut to the limit |
 | `claims` in one `ListHosts` | 500 |
 | `hosts` in one `GetAccounts` | 25 |
 | searched for one page | about 1,000 files by `ListHistory` or `ListStatement`, and 4,096 accounts by `ListAccounts`. So a page may be short or empty, and have a next one. |
@@ -229,6 +219,21 @@ The Go client keeps a stream on each of its paths, and reads the clocks at each 
 It takes briefs from one keeper, since a ballot that rests on false ones is refused. After such a refusal, or an answer that leaves some out, it asks another. Two must call a claim done.
 
 While it has no stream, as under rules 6, it polls by both paths. It works on the first challenge that it can verify, and acts on all other news once two keepers have given them.
+
+### The record's batches and timers
+
+A keeper sends each of its items to all, and each holds it until it is committed. Offers carry only links. Keepers tell all which items of over 16 KiB they hold, and the leader offers those only while one majority holds all of them that it has offered. After 0.5 s a holder reminds the leader of an item, or reminds all if it is its own or it leads, and sends it to those that lack it. It repeats that ever less often, and gives the item up once one leader has had it for 15 s. Each keeper has a ration of 64 MiB, which refills by 8 KiB a second and by twice the bytes that the ledger found useful. What another passes on for it counts twice. What the leader sends counts as one part in as many as there are keepers.
+
+A keeper that lacks part of a certified chain asks any other for the links, back from the certified point, and then for the items. Hashes check both. One that has taken over 0.5 s to answer is asked last for committed entries, for ten minutes.
+
+The times after which keepers [complain of a leader](../docs/protocol-record.md#complaints) stretch, so that no leader is left for what no other could do sooner:
+
+- They are at least three of a quorum's round trips and 1 s. They do not run while a needed keeper takes a snapshot.
+- They pause while a base arrives, over 1 MiB a second is committed, or a majority's disks are slow, for up to 8 s and 12 of those disks' writes.
+- They double when a leader that is heard fails, or a second fails within 10 s: up to 64 times, or 4 times for silence. A view that fails at once doubles nothing. They halve again when they have not been needed for 10 s or more.
+- After a leader has come back from a silence, half as much again is allowed for 30 s.
+
+A new generation under the same leader does not restart them. A faulty leader can delay each batch by just under these times, and stay.
 
 ## Version 5
 
