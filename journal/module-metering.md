@@ -120,3 +120,5 @@ The runner was 3.9 times as fast, in one run on a busy machine. It sorts by buck
 | A native program in place of the module was "too large", with advice to strip it. | The message names that mistake too. |
 | `--puzzle bench.bin` was told to use a WebAssembly module, which it was. | The message says that the name must end in `.wasm`. |
 | `--runner sort`, with no `./`, ran the system's `sort`, which never answers. | The page warns of it. The check still prints nothing until the runner's minute is up. |
+
+The hardest modules known within the limits on a new module compile in under 2 s and 300 MB (`go test ./puzzle/wasm -run '^$' -bench Limits`, on an AMD EPYC).
