@@ -103,6 +103,8 @@ My first limits were 1 MiB and a bound on size times branches. `BenchmarkLoadAtT
 
 These are the worst shapes that I thought of, not a proof. Real code fits: a Rust module of 136 KB with maps, sorting, and printing and parsing of floats passes, as does AssemblyScript with its collector.
 
+The hardest modules known within the limits on a new module compile in under 2 s and 300 MB (`go test ./puzzle/wasm -run '^$' -bench Limits`, on an AMD EPYC).
+
 ## A second language, from the page alone
 
 A language model that had seen neither the example nor the code for modules wrote [`examples/sort`](../examples/sort) from `docs/benchmarks.md`: a heapsort in AssemblyScript, and a runner in Go. No person has tried this. AssemblyScript was chosen over Rust because its compiler is three npm packages, which install in 2 s.
@@ -120,5 +122,3 @@ The runner was 3.9 times as fast, in one run on a busy machine. It sorts by buck
 | A native program in place of the module was "too large", with advice to strip it. | The message names that mistake too. |
 | `--puzzle bench.bin` was told to use a WebAssembly module, which it was. | The message says that the name must end in `.wasm`. |
 | `--runner sort`, with no `./`, ran the system's `sort`, which never answers. | The page warns of it. The check still prints nothing until the runner's minute is up. |
-
-The hardest modules known within the limits on a new module compile in under 2 s and 300 MB (`go test ./puzzle/wasm -run '^$' -bench Limits`, on an AMD EPYC).
