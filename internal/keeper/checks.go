@@ -35,6 +35,7 @@ func (k *Keeper) runChecks(ctx context.Context) error {
 			k.jobs.begin()
 			workers.Go(func() error {
 				defer k.jobs.end()
+				runtime.Gosched() // posts go first: others wait for those, and samples can fill any gap
 				k.runJob(ctx, job)
 				job.Release()
 				freed.Send()

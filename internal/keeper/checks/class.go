@@ -19,6 +19,8 @@ const (
 	leastGapAClaim, mostGapAClaim = 2 * time.Microsecond, 20 * time.Microsecond
 	// One part in slackParts of the time since the seed is a delay that no verdict notices.
 	slackParts = 128
+	// A survey may also wait for one part in backlogParts of the work that is queued.
+	backlogParts = 32
 )
 
 // Slack returns how long a keeper may put off a survey or a batch, to have fewer of them. journal/slack.md has the gain.
@@ -127,14 +129,17 @@ type claim struct {
 	ahead *ahead
 }
 
-// next is Planner.Next for one class, and for a crew that has room.
-func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew) (job *Job, wait time.Duration) {
+// next is Planner.Next for one class. Surveys go on while the crew has no room, so that a free worker seldom waits for one.
+func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew, hasRoom bool) (job *Job, wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	e := p.epoch
 	e.countWorkers(now.Checkers)
 	p.listen(view, now)
 	e.lookAtLandings(now.Now)
+	if !hasRoom {
+		return nil, p.surveyMeanwhile(view, now)
+	}
 	if job := p.takeFinding(view); job != nil {
 		return job, 0
 	}
@@ -142,12 +147,12 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew) (job *Job
 		return nil, 0
 	}
 	for now.Now >= e.nextSurvey {
-		if p.surveySome(view, now) {
-			p.callSecondCommittees(view, now)
-			e.nextSurvey = now.Now + e.surveyGap(now.Now)
-		} else if job := p.takeJob(view, now.Now, crew); job != nil {
-			return job, leastSurveyGap
+		if e.survey.isMoving(now.Now) {
+			if job := p.takeJob(view, now.Now, crew); job != nil {
+				return job, leastSurveyGap
+			}
 		}
+		p.surveySome(view, now)
 	}
 	job = p.takeFinding(view)
 	if job == nil {
@@ -162,11 +167,23 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew) (job *Job
 	return job, e.nextSurvey - now.Now
 }
 
+// surveyMeanwhile looks at one slice if that is due, and returns how long the next can wait.
+func (p *classPlanner) surveyMeanwhile(view *ledger.View, now Moment) (wait time.Duration) {
+	e := p.epoch
+	if e.idleAt == view.Index() {
+		return 0
+	}
+	if now.Now >= e.nextSurvey {
+		p.surveySome(view, now)
+	}
+	return max(e.nextSurvey-now.Now, time.Nanosecond)
+}
+
 func (e *epoch) surveyGap(now time.Duration) time.Duration {
 	claims := time.Duration(len(e.pending))
 	// With much in the queue, nothing that a survey finds could begin soon.
 	backlog := time.Duration(len(e.queue)) * e.usualSampleTime() / time.Duration(e.workers)
-	return leastSurveyGap + min(max(Slack(now-e.seedSeen+backlog), claims*leastGapAClaim), claims*mostGapAClaim)
+	return leastSurveyGap + min(max(Slack(now-e.seedSeen)+backlog/backlogParts, claims*leastGapAClaim), claims*mostGapAClaim)
 }
 
 // seedTime returns the latest time at which the seed can have come. A keeper that has restarted sees it long after.

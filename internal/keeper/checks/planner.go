@@ -81,10 +81,7 @@ func (p *Planner) Next(view *ledger.View, now Moment) (job *Job, wait time.Durat
 		class := p.classes[p.turn%len(p.classes)]
 		p.turn++
 		crew, hasRoom := now.freestCrew(class.epoch)
-		if !hasRoom {
-			continue
-		}
-		job, own := class.next(view, now, crew)
+		job, own := class.next(view, now, crew, hasRoom)
 		switch {
 		case job != nil:
 			job.crew, job.ownCrew = crew, now.Crew

@@ -1,7 +1,6 @@
 package checks
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -36,30 +35,47 @@ type task struct {
 	disputed, spoken, foreseen vote.Samples
 }
 
-// claimsASlice is how many claims a survey looks at before it lets a free worker have a job. A look takes about half a
-// microsecond, and one at all of 100,000 left a fifth of the workers' time idle. journal/where-the-time-goes.md has the figures.
-const claimsASlice = 512
+const (
+	// claimsASlice is how many claims a survey looks at before it lets a free worker have a job. A look takes about half a
+	// microsecond, and one at all of 100,000 left a fifth of the workers' time idle. journal/where-the-time-goes.md has the figures.
+	claimsASlice = 512
+	// Drawing a second committee takes as long as looksADraw looks.
+	looksADraw = 32
+)
 
 // survey looks at each claim that is not final, a slice at a time. Until it ends, jobs come from the queue of the last one.
 type survey struct {
 	// looked counts the pending claims that it has passed, and kept those of them that are not final. They are moved to the front.
 	looked, kept int
-	// found has the tasks of each kind. They come almost in order, which makes sorting them cheap.
-	found [takenOverLater + 1][]task
+	// effort counts the looks of the last slice, which was at movedAt.
+	effort  int
+	movedAt time.Duration
+	// found has the tasks by kind and by their due, each list in order of claim.
+	found [takenOverLater + 1][puzzle.Samples + 1][]task
+	// queued is the last one's whole queue, whose memory the next takes.
+	queued []task
 	// idleAt and unprepared become the epoch's.
 	idleAt     uint64
 	unprepared int
 }
 
-// surveySome looks at the next slice. After the last, it queues the samples that are due, cheapest claim first, and reports true.
-func (p *classPlanner) surveySome(view *ledger.View, now Moment) (ended bool) {
+// isMoving reports whether a survey is under way, and has lately had its turn.
+func (s *survey) isMoving(now time.Duration) bool {
+	return s.looked > 0 && now-s.movedAt < leastSurveyGap
+}
+
+// surveySome looks at the next slice. After the last, it queues the samples that are due, cheapest claim first, and makes any call.
+func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 	e, s := p.epoch, &p.epoch.survey
 	if s.looked == 0 {
 		s.idleAt, s.unprepared = view.Index(), 0
 		e.calls.gaps, e.calls.voting = e.calls.gaps[:0], e.calls.voting[:0]
 	}
-	slice := e.pending[s.looked:min(s.looked+claimsASlice, len(e.pending))]
-	for _, index := range slice {
+	s.effort, s.movedAt = 0, now.Now
+	for s.effort < claimsASlice && s.looked < len(e.pending) {
+		index := e.pending[s.looked]
+		s.looked++
+		s.effort++
 		final := p.look(view, now, index)
 		if final {
 			e.lastProgress = e.listened
@@ -77,12 +93,12 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) (ended bool) {
 			s.unprepared++
 		}
 	}
-	s.looked += len(slice)
 	if s.looked < len(e.pending) {
-		return false
+		return
 	}
 	e.endSurvey(view)
-	return true
+	p.callSecondCommittees(view, now)
+	e.nextSurvey = now.Now + e.surveyGap(now.Now)
 }
 
 func (e *epoch) endSurvey(view *ledger.View) {
@@ -93,14 +109,17 @@ func (e *epoch) endSurvey(view *ledger.View) {
 		e.idleAt = 0
 	}
 	e.allowance = e.samplesToSpare(view.Summary().GetCounts()) / max(len(e.pending), 1)
-	e.queue = e.queue[:0]
-	for kind, tasks := range s.found {
-		slices.SortFunc(tasks, func(a, b task) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.claim, b.claim)) })
-		if kind >= takenOver {
-			slices.Reverse(tasks) // their own keepers work from the other end
+	s.queued = s.queued[:0]
+	for kind := range s.found {
+		first := len(s.queued)
+		for due, tasks := range &s.found[kind] {
+			s.queued, s.found[kind][due] = append(s.queued, tasks...), tasks[:0]
 		}
-		e.queue, s.found[kind] = append(e.queue, tasks...), tasks[:0]
+		if kind >= takenOver {
+			slices.Reverse(s.queued[first:]) // their own keepers work from the other end
+		}
 	}
+	e.queue = s.queued
 }
 
 // samplesToSpare returns the class's part of the samples that keepers may still run early.
@@ -148,6 +167,7 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	switch {
 	case cover.Called && !c.called:
 		c.called, c.reach = true, view.SecondReach(index)
+		e.survey.effort += looksADraw
 		e.calls.called, e.calls.gatheringSince = e.calls.called+1, now.Now
 	case cover.Callable && cover.Disputed.Empty() && (cover.ToCome == 0 || e.quietForLong(&c.waiting)):
 		p.noteGap(view, now, index, cover, due == cover.Uncovered)
@@ -170,7 +190,8 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 
 func (e *epoch) enqueue(t task) {
 	if !t.samples.Empty() {
-		e.survey.found[t.kind] = append(e.survey.found[t.kind], t)
+		alike := &e.survey.found[t.kind][t.due]
+		*alike = append(*alike, t)
 	}
 }
 
