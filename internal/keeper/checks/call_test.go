@@ -166,3 +166,57 @@ func TestNoSecondCommitteeIsCalledThatHasTooManyIdleSlotsToCover(t *testing.T) {
 		t.Errorf("with %d idle slots, the counts are {%v}", idle, w.counts())
 	}
 }
+
+// The last few votes take three times as long as all others, and cover samples faster than keepers could.
+func TestATrickleOfLateVotesPutsNoCallOff(t *testing.T) {
+	testmode.Full(t)
+	const hosts, silent, slow = 400, 100, 24
+	w := newWorld(t, 4, equalWeights(hosts), 0)
+	w.sampleTime = 5 * ms
+	w.asOnAModule()
+	w.open(w.Hosts)
+	w.vote(w.Hosts[silent+slow:], protocol.FirstRound, time.Second, 2*time.Second)
+	w.vote(w.Hosts[silent:silent+slow], protocol.FirstRound, 2*time.Second, 5*time.Second)
+	w.runTo(2500 * ms)
+	if 10*w.counts().GetCalled() < 9*hosts {
+		t.Errorf("half a second after most had voted, few claims were called: {%v}", w.counts())
+	}
+}
+
+func TestVotesThatComeSteadilyCallNoCommittee(t *testing.T) {
+	testmode.Full(t)
+	const hosts = 400
+	w := newWorld(t, 4, equalWeights(hosts), 0)
+	w.sampleTime = 5 * ms
+	w.asOnAModule()
+	w.open(w.Hosts)
+	w.vote(w.Hosts, protocol.FirstRound, time.Second, 5*time.Second)
+	if calls := w.callsUntil(5 * time.Second); calls > 0 {
+		t.Errorf("there were %d calls: {%v}", calls, w.counts())
+	}
+}
+
+func TestKeepersLeaveToSecondCommitteesWhatLateVotersBringInReach(t *testing.T) {
+	testmode.Full(t)
+	const hosts, silent, late = 400, 90, 40
+	w := newWorld(t, 4, equalWeights(hosts), 0)
+	w.sampleTime = 5 * ms
+	w.open(w.Hosts)
+	w.vote(w.Hosts[silent+late:], protocol.FirstRound, 500*ms, 600*ms)
+	for w.counts().GetCalled() == 0 && w.now < 5*time.Second {
+		w.step()
+	}
+	w.runTo(w.now + 200*ms)
+	w.vote(w.Hosts[silent:silent+late], protocol.FirstRound, w.now, w.now)
+	w.runTo(w.now + 200*ms)
+	before := len(w.ran)
+	w.runTo(w.now + time.Second)
+	for _, r := range w.ran[before:] {
+		if inReach := r.samples.Within(w.Open().SecondReach(r.claim)); r.kind < called && w.Open().Cover(r.claim, 1).Called && !inReach.Empty() {
+			t.Fatalf("at %v, keeper %d hurried %d samples that a committee can cover", r.at, r.keeper, inReach.Len())
+		}
+	}
+	if 2*w.counts().GetCalled() < hosts || len(w.ran) == before {
+		t.Errorf("keepers ran %d tasks: {%v}", len(w.ran)-before, w.counts())
+	}
+}

@@ -100,6 +100,7 @@ type epoch struct {
 	allowance int
 	rulings   landings
 	calls     calls
+	turnout   turnout
 	// nextAhead is the first claim that the keeper has not worked ahead on, and unprepared counts the unopened ones from there.
 	nextAhead  uint32
 	unprepared int
@@ -113,9 +114,10 @@ type claim struct {
 	dueSince time.Duration
 	// running holds the samples whose ruling is under way.
 	running vote.Samples
-	// reach holds the samples that its second committee is expected to cover. It counts only once called is set.
-	called bool
-	reach  vote.Samples
+	// reach holds the samples that its second committee is expected to cover, as foreseen when the class had reachAt votes.
+	called  bool
+	reach   vote.Samples
+	reachAt int
 	// failed holds the samples that this keeper could not compute, and noResult those that it could not twice.
 	failed, noResult vote.Samples
 	// stuck is set while it could be given up, which it has been since the listening clock showed stuckSince.

@@ -41,7 +41,7 @@ func (e *epoch) stillWaits(view *ledger.View, w *waiting, glance court.Glance, n
 	}
 	e.noteVotes(w, glance.Votes, now)
 	leastUncovered := int(w.uncovered) - vote.Window*int(glance.Votes-w.looked.Votes)
-	return !e.fewAreLeft(leastUncovered) && !e.quietForLong(w)
+	return !e.fewAreLeft(leastUncovered) && !e.awaitsNoVotes(w)
 }
 
 func (e *epoch) noteVotes(w *waiting, votes uint8, now time.Duration) {

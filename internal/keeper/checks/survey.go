@@ -86,7 +86,7 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 		s.kept++
 		if w := &e.claims[index].waiting; w.opened {
 			s.idleAt = 0
-			if w.votes < committee.Slots && !e.quietForLong(w) {
+			if w.votes < committee.Slots && !e.awaitsNoVotes(w) {
 				e.calls.voting = append(e.calls.voting, index)
 			}
 		} else if index >= e.nextAhead {
@@ -98,6 +98,7 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 	}
 	e.endSurvey(view)
 	p.callSecondCommittees(view, now)
+	e.followTurnout(now)
 	e.nextSurvey = now.Now + e.surveyGap(now.Now)
 }
 
@@ -166,10 +167,9 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	c.due = due
 	switch {
 	case cover.Called && !c.called:
-		c.called, c.reach = true, view.SecondReach(index)
-		e.survey.effort += looksADraw
+		c.called = true
 		e.calls.called, e.calls.gatheringSince = e.calls.called+1, now.Now
-	case cover.Callable && cover.Disputed.Empty() && (cover.ToCome == 0 || e.quietForLong(&c.waiting)):
+	case cover.Callable && cover.Disputed.Empty() && (cover.ToCome == 0 || e.awaitsNoVotes(&c.waiting)):
 		p.noteGap(view, now, index, cover, due == cover.Uncovered)
 	}
 	samples := c.worthRunning(due, cover, now.Now).Without(c.running)
@@ -177,6 +177,9 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 		return
 	}
 	own, left := p.share(view, now.Live, index, cover, samples, now.Now-c.dueSince)
+	if c.called && !own.Without(e.spot).Without(c.reach).Empty() {
+		e.foreseeReach(view, index)
+	}
 	t := task{claim: index, kind: newcomer, due: uint8(due.Len())}
 	if isKnown {
 		t.kind = knownHost

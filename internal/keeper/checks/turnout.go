@@ -1,0 +1,68 @@
+package checks
+
+import (
+	"slices"
+	"time"
+
+	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/ledger"
+)
+
+// A few slow validators keep every claim's tally moving long after the rest have voted, though they will never close its gap.
+// So a call goes by the turnout of the whole class. journal/calls-at-once.md has the figures.
+
+const (
+	// The rise of the turnout is measured over one part in riseParts of the time since the seed. Validators hold their votes for a tenth.
+	riseParts = 8
+	// A second committee's reach is foreseen anew once the votes have risen by one part in reachParts.
+	reachParts = 128
+)
+
+// turnout follows the votes of a class's first committees.
+type turnout struct {
+	// marks has the votes after each of the latest surveys, oldest first.
+	marks []turnoutMark
+	// ebbing is set while the missing votes, at the pace of the last ones, would take longer than the round has so far.
+	// A second round takes about as long.
+	ebbing bool
+}
+
+type turnoutMark struct {
+	at    time.Duration
+	votes int
+}
+
+// followTurnout takes in a survey that has just ended.
+func (e *epoch) followTurnout(now Moment) {
+	t, round := &e.turnout, now.Now-e.seedSeen
+	if now.Behind {
+		t.marks, t.ebbing = nil, false
+		return
+	}
+	t.marks = append(t.marks, turnoutMark{now.Now, e.votes})
+	isRecent := func(m turnoutMark) bool { return now.Now-m.at < max(round/riseParts, leastQuiet) }
+	old := slices.IndexFunc(t.marks, isRecent)
+	if old == 0 {
+		return
+	}
+	t.marks = t.marks[old-1:]
+	pace := float64(e.votes-t.marks[0].votes) / float64(now.Now-t.marks[0].at)
+	t.ebbing = pace*float64(round) < float64(int(e.part.Claims)*committee.Slots-e.votes)
+}
+
+// awaitsNoVotes reports whether a claim's votes have stopped, or come too slowly to put a call off.
+// A claim that lacks most of its votes goes by its own silence, since it may only have been opened late.
+func (e *epoch) awaitsNoVotes(w *waiting) bool {
+	return e.turnout.ebbing && 2*int(w.votes) > committee.Slots || e.quietForLong(w)
+}
+
+// foreseeReach works out which samples a called claim's second committee can cover, if the turnout has risen since it last did.
+// With 70% of the weight that leaves keepers seven times as many as with 75%.
+func (e *epoch) foreseeReach(view *ledger.View, index uint32) {
+	c := &e.claims[index]
+	if c.reachAt > 0 && e.votes-c.reachAt <= e.votes/reachParts {
+		return
+	}
+	c.reach, c.reachAt = view.SecondReach(index), e.votes
+	e.survey.effort += looksADraw
+}
