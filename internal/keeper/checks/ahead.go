@@ -82,10 +82,38 @@ func (p *classPlanner) takeAhead(view *ledger.View, now Moment, crew *Crew) *Job
 			e.unprepared--
 		}
 	}
+	return p.jobAhead(view, tasks)
+}
+
+// takeSpotsAhead gives a worker that would be idle this keeper's spot samples of known hosts' unopened claims. Those are most
+// of a calm epoch's work on a module, and the first openings come seconds after the seed. Anyone else's claim may be a fake.
+func (p *classPlanner) takeSpotsAhead(view *ledger.View, now Moment, crew *Crew) *Job {
+	e := p.epoch
+	var tasks []task
+	for room := e.jobSamples(crew, 0); room > 0 && e.hasSpotsAhead(); e.nextSpots++ {
+		c, cover := &e.claims[e.nextSpots], view.Cover(e.nextSpots, p.config.Keeper)
+		if cover.Final || cover.OpenedAt != 0 || c.ahead != nil {
+			continue
+		}
+		own, _ := p.share(view, now.Live, e.nextSpots, cover, e.spot, 0)
+		if !own.Empty() {
+			c.ahead = &ahead{begun: own}
+			tasks = append(tasks, task{claim: e.nextSpots, samples: own})
+			room -= own.Len()
+		}
+	}
+	return p.jobAhead(view, tasks)
+}
+
+func (e *epoch) hasSpotsAhead() bool {
+	return e.bonded != vote.All() && e.part.Has(e.nextSpots) && e.part.Known(e.nextSpots)
+}
+
+func (p *classPlanner) jobAhead(view *ledger.View, tasks []task) *Job {
 	if len(tasks) == 0 {
 		return nil
 	}
-	return &Job{planner: p, epoch: e, view: view, tasks: tasks, purpose: toWorkAhead}
+	return &Job{planner: p, epoch: p.epoch, view: view, tasks: tasks, purpose: toWorkAhead}
 }
 
 // runAhead computes a job's samples, and keeps their outputs. Those that get none run as usual after the opening.

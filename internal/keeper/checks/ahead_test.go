@@ -7,6 +7,8 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
+	"kestrelgrid.example/assay/vote"
 )
 
 const (
@@ -78,5 +80,28 @@ func TestKeepersComputeNothingAheadForAFewUnopenedClaims(t *testing.T) {
 		if r.claim != w.Open().Standing(w.Hosts[0].Public()).GetClaimIndex() {
 			t.Fatalf("keeper %d ran %+v", r.keeper, r.task)
 		}
+	}
+}
+
+func TestIdleKeepersRunKnownHostsSpotSamplesBeforeTheOpenings(t *testing.T) {
+	const known, newcomers = 12, 3
+	ledgertest.Since(t, protocol.Version7)
+	n := ledgertest.New(t, ledgertest.Config{Keepers: 5, Weights: append(equalWeights(known), make([]uint64, newcomers)...), Module: wasmtest.Mix()})
+	n.Unsigned = true
+	for _, h := range n.Hosts {
+		h.Claim(score, score)
+	}
+	w := worldAfterSeal(t, n)
+	w.sampleTime = ms
+	w.runTo(100 * ms)
+	spots := vote.UnbondedSpot().Len()
+	if w.samplesRun() != known*spots {
+		t.Errorf("keepers ran %d samples before any opening", w.samplesRun())
+	}
+	w.open(w.Hosts[:known])
+	w.vote(w.Hosts, protocol.FirstRound, w.now, w.now)
+	w.wantFinalBy(w.now + 100*ms)
+	if w.samplesRun() != known*spots || w.counts().GetAccepted() != known {
+		t.Errorf("keepers ran %d samples in all: {%v}", w.samplesRun(), w.counts())
 	}
 }

@@ -209,10 +209,15 @@ func TestKeepersLeaveToSecondCommitteesWhatLateVotersBringInReach(t *testing.T) 
 	w.runTo(w.now + 200*ms)
 	w.vote(w.Hosts[silent:silent+late], protocol.FirstRound, w.now, w.now)
 	w.runTo(w.now + 200*ms)
-	before := len(w.ran)
+	before, isCalled := len(w.ran), protocol.NewBitmap(hosts)
+	for claim := range uint32(hosts) {
+		if w.Open().Cover(claim, 1).Called {
+			isCalled.Add(claim)
+		}
+	}
 	w.runTo(w.now + time.Second)
 	for _, r := range w.ran[before:] {
-		if inReach := r.samples.Within(w.Open().SecondReach(r.claim)); r.kind < called && w.Open().Cover(r.claim, 1).Called && !inReach.Empty() {
+		if inReach := r.samples.Within(w.Open().SecondReach(r.claim)); r.kind < called && isCalled.Has(r.claim) && !inReach.Empty() {
 			t.Fatalf("at %v, keeper %d hurried %d samples that a committee can cover", r.at, r.keeper, inReach.Len())
 		}
 	}

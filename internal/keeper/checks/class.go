@@ -104,6 +104,8 @@ type epoch struct {
 	// nextAhead is the first claim that the keeper has not worked ahead on, and unprepared counts the unopened ones from there.
 	nextAhead  uint32
 	unprepared int
+	// nextSpots is the first claim whose spot samples it has not thought of running ahead.
+	nextSpots uint32
 }
 
 // claim is what a planner has seen of one claim.
@@ -146,7 +148,7 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew, hasRoom b
 		return job, 0
 	}
 	if e.idleAt == view.Index() {
-		return nil, 0
+		return p.takeSpotsAhead(view, now, crew), 0
 	}
 	for now.Now >= e.nextSurvey {
 		if e.survey.isMoving(now.Now) {
@@ -165,6 +167,9 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew, hasRoom b
 	}
 	if job == nil {
 		job = p.takeAhead(view, now, crew)
+	}
+	if job == nil {
+		job = p.takeSpotsAhead(view, now, crew)
 	}
 	return job, e.nextSurvey - now.Now
 }
@@ -205,7 +210,7 @@ func newClassPlanner(config Config, view *ledger.View, part protocol.Part, claim
 	e := &epoch{
 		part: part, checker: own, unbonded: own.Unbonded(), bonded: vote.Bonded(summary),
 		window: millis(params.GetValidationMs()), ownWorkers: 1, sealed: forCheckers(summary), crewShare: shareOfCrew(view.Summary(), part),
-		seedSeen: seedTime(view, now), lastAsked: now, claims: claims, nextAhead: part.FirstClaim, idleSlots: summary.GetIdleSlots(),
+		seedSeen: seedTime(view, now), lastAsked: now, claims: claims, nextAhead: part.FirstClaim, nextSpots: part.FirstClaim, idleSlots: summary.GetIdleSlots(),
 	}
 	e.spot, e.secrets = vote.SpotOf(summary), SecretsOf(view, part)
 	e.unitMemory = load.UnitMemory(params)

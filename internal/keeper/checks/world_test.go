@@ -136,20 +136,32 @@ func (w *world) step() {
 	}
 	w.batch, w.applied = nil, nil
 	for _, k := range w.keepers {
-		if !k.hung && !k.dead && k.freeAt <= w.now {
+		switch {
+		case k.hung || k.dead:
+		case k.freeAt <= w.now:
 			w.work(k)
+		default:
+			w.surveyWhileBusy(k)
 		}
 	}
 }
 
-func (w *world) next(k *keeper) (*Job, time.Duration) {
+func (w *world) next(k *keeper) (*Job, time.Duration) { return k.Next(w.Open(), w.momentOf(k)) }
+
+func (w *world) surveyWhileBusy(k *keeper) {
+	moment := w.momentOf(k)
+	moment.Crew = &Crew{Memory: 1, bytes: 2} // it has no room
+	k.Next(w.Open(), moment)
+}
+
+func (w *world) momentOf(k *keeper) Moment {
 	moment := Moment{Now: w.now, Behind: k.behind}
 	for _, other := range w.keepers {
 		if !other.dead {
 			moment.Live = append(moment.Live, other.config.Keeper)
 		}
 	}
-	return k.Next(w.Open(), moment)
+	return moment
 }
 
 func (w *world) work(k *keeper) {
