@@ -59,7 +59,7 @@ func GoodbyeHash(network []byte, g *pb.Goodbye) []byte {
 func ReceiptHash(network []byte, r *pb.Receipt) []byte {
 	f := canon.New("receipt").Bytes(network).Uint(r.GetEpoch()).Bytes(r.GetBallotHash()).
 		Uint(r.GetIndex()).Uint(uint64(r.GetStamp()))
-	return list(slices.Grow(f, 8*(1+len(r.GetFates()))), r.GetFates()).Sum()
+	return list(f, r.GetFates()).Sum()
 }
 
 // OrderContentHash identifies what an order does, whenever it was signed.
@@ -233,7 +233,8 @@ func CheckReceipt(network []byte, keepers []*pb.Keeper, r *pb.Receipt) error {
 }
 
 func list[T ~int32 | ~uint32 | ~uint64](f canon.Frame, items []T) canon.Frame {
-	f = f.Uint(uint64(len(items)))
+	const itemBytes = 8
+	f = slices.Grow(f, itemBytes*(1+len(items))).Uint(uint64(len(items)))
 	for _, item := range items {
 		f = f.Uint(uint64(item))
 	}

@@ -28,8 +28,6 @@ type voter struct {
 	junk atomic.Int64
 	// uncalled is its first round's votes that were not called, and are no junk.
 	uncalled uint64
-	// present is set once a ballot of its is logged.
-	present atomic.Bool
 }
 
 // refusedVote is a pb.RefusedVote in less memory.
@@ -72,7 +70,7 @@ type Ballot struct {
 	read  []readVote
 	// unmarked lists the votes that the seal allows, and whose tags could not be checked when it was read.
 	unmarked []uint16
-	// plain is set if it is of the first round, the seal refuses none of its votes, and no tag is zero.
+	// plain is set if the seal refuses none of its votes, no tag is zero, and in the second round each slot had samples to check when it was read.
 	plain bool
 	// rightBriefs is set once its briefs are known to be the record's for good.
 	rightBriefs bool
@@ -246,7 +244,7 @@ func (s *View) logBallot(b *Ballot, counted int, held bool) Answer {
 		voter.noteRefused(b, s.changes)
 		refused -= voter.excuseUncalled(b) + late
 	}
-	voter.present.Store(true)
+	s.present.add(uint32(b.row))
 	voter.junk.Add(int64(refused - counted))
 	s.ballots.add(logged)
 	receipt := s.receipt(b)
@@ -309,12 +307,8 @@ func (s *View) restsOnRecord(b *Ballot) bool {
 		if round == protocol.FirstRound {
 			return to
 		}
-		listed := s.listed(claim, round)
 		// A View can see part of a later entry's calls, and an audit knows only the briefs of whole entries.
-		if !listed.Empty() && s.status(claim).second.calledIn > s.Index {
-			listed = vote.Samples{}
-		}
-		return listed.Append(to)
+		return s.listedBy(claim, s.Index).Append(to)
 	})
 	return bytes.Equal(want, b.GetBriefsHash())
 }

@@ -27,6 +27,9 @@ const (
 
 // Need returns what a sealed claim needs of its committee in a round.
 func (s *View) Need(claim, round uint32) Need {
+	if round == protocol.SecondRound && !s.PastSecondDeadline && s.isCalled(claim) && !s.summons[claim].ruledFalse.Load() {
+		return NeedVotes // this spares the usual brief a look at the status
+	}
 	known, openedAt := s.status(claim), s.claims[claim].openedAt.Load()
 	switch {
 	case s.rounds[round-1] == nil || s.PastSecondDeadline || s.claims[claim].small:
@@ -61,7 +64,7 @@ func (s *View) Need(claim, round uint32) Need {
 func (s *View) Briefs(r *pb.GetBriefsRequest, row int32) *pb.GetBriefsResponse {
 	hasVoted := s.hasVoted(row, r.GetRound())
 	answer := new(pb.GetBriefsResponse)
-	s.fetchForBriefs(r.GetClaims())
+	s.fetchForBriefs(r.GetClaims(), r.GetRound())
 	for i, claim := range r.GetClaims() {
 		switch need := s.Need(claim, r.GetRound()); {
 		case need == NeedWait:

@@ -48,7 +48,9 @@ func (s *View) PlanCall(call *pb.Call) Change {
 		next[keeper] = now
 		s.callers.Store(next)
 		for _, claim := range claims[:granted] {
-			second := &secondCommittee{calledAt: s.Stamp, calledIn: s.Index, listed: s.listable(claim)}
+			second := &secondCommittee{calledAt: s.Stamp, listed: s.listable(claim), cast: &s.secondCast[claim]}
+			s.summons[claim].listed = second.listed
+			s.summons[claim].calledIn.Store(s.Index)
 			s.change(claim, func(to *status) { to.second = second })
 			s.counts().Called++
 			s.touch(claim)
@@ -58,10 +60,10 @@ func (s *View) PlanCall(call *pb.Call) Change {
 
 // callable returns those of the claims that can be called now, each once.
 func (s *View) callable(claims []uint32) (found []uint32) {
-	seen := map[uint32]bool{}
+	seen := protocol.NewBitmap(len(s.claims))
 	for _, claim := range claims {
-		if !seen[claim] && !s.listable(claim).Empty() {
-			seen[claim] = true
+		if !s.listable(claim).Empty() && !seen.Has(claim) {
+			seen.Add(claim)
 			found = append(found, claim)
 		}
 	}

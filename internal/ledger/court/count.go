@@ -25,13 +25,15 @@ func (s *View) markTheRest(ballots []*Ballot) {
 
 // countVotes judges and counts a ballot's votes, and returns how many count.
 func (s *View) countVotes(b *Ballot) (counted int) {
-	// Its votes can then only be refused as duplicates.
-	plain := b.plain && !s.PastMidpoint
 	cast, patience, marked, first := s.cast, s.patience, 0, b.round.Number == protocol.FirstRound
+	// Its votes can then only be refused as duplicates.
+	plain, plainSecond := b.plain && first && !s.PastMidpoint, b.plain && !first && !s.PastSecondDeadline
 	for i, v := range b.read {
 		switch {
 		case plain && v.usual() && !cast[v.claim()].has(v.position()):
 			cast[v.claim()].add(v.position())
+		case plainSecond && v.mark() == valid && !s.castOn(v.claim(), protocol.SecondRound).has(v.position()):
+			s.castOn(v.claim(), protocol.SecondRound).add(v.position())
 		case s.judgeVote(b, i) == pb.Fate_FATE_COUNTED:
 			s.countUnusual(b, i)
 		default:

@@ -66,15 +66,20 @@ type Court struct {
 	outputsTaken []atomic.Bool
 	// cast has the positions of its first committee that have voted.
 	cast []firstBits
+	// summons and secondCast are for the second round.
+	summons    []summons
+	secondCast []secondBits
 	// patience and secondPatience are for Apply alone.
 	patience       []patience
 	secondPatience []uint8
-	// openedBits has a bit for each claim, set after its openedAt. Unlike claims, it fits the nearest caches.
-	openedBits []atomic.Uint64
+	// opened has a claim's bit set after its openedAt.
+	opened flags
 	// keys has each validator's key for the first round.
 	keys []vote.Key
 	// Like keys, voters is by row of the weight table.
-	voters  []voter
+	voters []voter
+	// present has the rows of which a ballot is logged.
+	present flags
 	ballots loggedBallots
 	// late is by claim.
 	late []lateVotes
@@ -103,7 +108,10 @@ func New(config Config) *Court {
 		patience:       slices.Repeat([]patience{mostPatience}, claims),
 		secondPatience: make([]uint8, claims),
 		statuses:       makeWritten[atomic.Pointer[status]](claims),
-		openedBits:     make([]atomic.Uint64, claims/64+1),
+		summons:        make([]summons, claims),
+		secondCast:     make([]secondBits, claims),
+		opened:         newFlags(claims),
+		present:        newFlags(validators),
 		keys:           make([]vote.Key, validators),
 		voters:         makeWritten[voter](validators),
 		ballots:        newLoggedBallots(validators),

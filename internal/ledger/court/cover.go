@@ -74,7 +74,7 @@ func (s *View) SecondReach(claim uint32) vote.Samples {
 	round := s.rounds[1]
 	votes := make([]byte, round.Size())
 	for slot, row := range round.Committee(s.table, int(claim)) {
-		if s.voters[row].present.Load() {
+		if s.present.has(row) {
 			votes[slot] = protocol.SlotValid
 		}
 	}

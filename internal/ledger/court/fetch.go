@@ -13,37 +13,19 @@ import (
 // These functions ask for what will be needed next, so that the misses overlap. journal/counting.md has the gains.
 
 func (c *Court) fetchCast(b *Ballot) {
-	if b.round.Number == protocol.SecondRound && len(c.statuses) > 0 {
-		c.fetchCalls(b)
-		for _, v := range b.read {
-			if second := c.status(v.claim()).second; second != nil {
-				prefetch.Of(&second.cast)
-			}
-		}
-	}
 	if !b.plain {
 		return
 	}
 	for _, v := range b.read {
-		prefetch.Of(&c.cast[v.claim()])
+		prefetch.Of(&c.castOn(v.claim(), b.round.Number)[0])
 	}
 }
 
-// fetchCalls takes a ballot of the second round, and asks for its claims' calls. Each is three pointers away, so it takes each step for all before the next.
-func (c *Court) fetchCalls(b *Ballot) {
-	if len(c.statuses) == 0 {
-		return
-	}
-	for _, v := range b.read {
-		prefetch.Of(&c.statuses[v.claim()])
-	}
-	for _, v := range b.read {
-		prefetch.Of(&c.status(v.claim()).second)
-	}
-	for _, v := range b.read {
-		if second := c.status(v.claim()).second; second != nil {
-			prefetch.Of(second)
-		}
+// fetchBrief asks for what a claim's brief is made of.
+func (c *Court) fetchBrief(claim, round uint32) {
+	prefetch.Of(&c.dockets[claim])
+	if round == protocol.SecondRound {
+		prefetch.Of(&c.summons[claim])
 	}
 }
 
@@ -86,7 +68,7 @@ func (c *Court) fetchForMarks(b *Ballot) {
 func (c *Court) fetchSealed(b *Ballot) {
 	for i := range b.fates {
 		if claim := b.place(i).Claim; int(claim) < len(c.dockets) {
-			prefetch.Of(&c.dockets[claim])
+			c.fetchBrief(claim, b.round.Number)
 		}
 	}
 }
@@ -104,15 +86,18 @@ func (c *Court) FetchStatuses(claims []uint32) {
 	for _, claim := range claims {
 		if second := c.status(claim).second; second != nil {
 			prefetch.Whole(second)
+			prefetch.Of(&c.secondCast[claim])
 		}
 	}
 }
 
-func (c *Court) fetchForBriefs(claims []uint32) {
+func (c *Court) fetchForBriefs(claims []uint32, round uint32) {
 	for _, claim := range claims {
-		prefetch.Of(&c.dockets[claim])
+		c.fetchBrief(claim, round)
 	}
-	c.FetchStatuses(claims)
+	if round == protocol.FirstRound {
+		c.FetchStatuses(claims)
+	}
 }
 
 // ListOpening adds to a list what applying an opening reads, beside its claim's status.

@@ -8,9 +8,7 @@ import (
 )
 
 // IsOpened reports whether a sealed claim has been opened.
-func (c *Court) IsOpened(claim uint32) bool {
-	return c.openedBits[claim/64].Load()&(1<<(claim%64)) != 0
-}
+func (c *Court) IsOpened(claim uint32) bool { return c.opened.has(claim) }
 
 // NewOpening is ReadOpening with none of the work that can be done ahead.
 func (s *View) NewOpening(claim uint32, outputs []byte) *Opening {

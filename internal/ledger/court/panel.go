@@ -1,6 +1,7 @@
 package court
 
 import (
+	"math"
 	"math/bits"
 	"sync/atomic"
 
@@ -43,6 +44,15 @@ func (s bitSet) len() (count int) {
 	return count
 }
 
+// flags has a bit for each claim or validator. Unlike their other arrays, it fits the nearest caches. Bits are only ever set.
+type flags []atomic.Uint64
+
+func newFlags(count int) flags { return make(flags, count/64+1) }
+
+func (f flags) add(n uint32) { f[n/64].Or(1 << (n % 64)) }
+
+func (f flags) has(n uint32) bool { return f[n/64].Load()&(1<<(n%64)) != 0 }
+
 // panel is one committee's votes, by position. A vote is valid if its claim is marked and it is not invalid.
 // So Apply sets a bit of invalid before either of the others, and readers look at it after them.
 type panel struct {
@@ -74,13 +84,12 @@ func (c *Court) panel(claim, round uint32) (panel, vote.Samples) {
 	return panel{}, vote.Samples{}
 }
 
-// castOn returns the cast of that panel.
+// castOn returns the cast of that panel. For a claim that is not called, it has no bit set.
 func (c *Court) castOn(claim, round uint32) bitSet {
 	if round == protocol.FirstRound {
 		return c.cast[claim][:]
 	}
-	votes, _ := c.panel(claim, round)
-	return votes.cast
+	return c.secondCast[claim][:]
 }
 
 func (s *secondCommittee) panel() panel { return panel{cast: s.cast[:], invalid: s.invalid[:]} }
@@ -90,8 +99,7 @@ func (c *Court) listed(claim, round uint32) vote.Samples {
 	if round == protocol.FirstRound {
 		return vote.All()
 	}
-	_, listed := c.panel(claim, round)
-	return listed
+	return c.listedBy(claim, math.MaxUint64)
 }
 
 func (p panel) marked() bool { return p.claim == nil || p.claim.marked.Load() }

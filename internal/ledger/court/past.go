@@ -27,10 +27,8 @@ func (s *View) noteVotes(b *Ballot) {
 		if b.fates[i] != pb.Fate_FATE_COUNTED {
 			continue
 		}
-		if cast := s.castOn(v.claim(), b.round.Number); cast != nil {
-			cell := &cast[v.position()/64]
-			words = append(words, word{cell, cell.Load()})
-		}
+		cell := &s.castOn(v.claim(), b.round.Number)[v.position()/64]
+		words = append(words, word{cell, cell.Load()})
 	}
 	s.changes.NoteAll(len(b.read), func(yield func(any, any) bool) {
 		for _, w := range words {

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/support/prefetch"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -64,12 +63,12 @@ func (s *View) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 		return nil, err
 	}
 	first := b.round.Number == protocol.FirstRound
-	b.plain = first
+	b.plain = true
 	for i := range b.fates {
 		p := b.place(i)
 		b.fates[i] = s.fateBySeal(b, p)
 		if b.fates[i] != pb.Fate_FATE_NO_SUCH_CLAIM {
-			prefetch.Of(&s.dockets[p.Claim])
+			s.fetchBrief(p.Claim, b.round.Number)
 			b.read[i] = readVote(p.Claim)<<claimShift | readVote(b.round.Position(p.Slot))<<positionShift
 		}
 		if b.fates[i] != pb.Fate_FATE_COUNTED || b.tag(i) == (vote.Tag{}) {
@@ -80,8 +79,8 @@ func (s *View) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 	if first {
 		s.fetchForMarks(b)
 	} else {
-		s.fetchCalls(b)
 		s.fetchForSecondMarks(b)
+		b.plain = b.plain && s.allHaveSamples(b)
 	}
 	b.rightBriefs = (first || s.allCalled(b)) && s.restsOnRecord(b)
 	s.markAhead(b)
@@ -91,10 +90,17 @@ func (s *View) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 // allCalled reports whether the briefs of a ballot of the second round can no longer change.
 func (s *View) allCalled(b *Ballot) bool {
 	for i, v := range b.read {
-		if b.fates[i] == pb.Fate_FATE_NO_SUCH_CLAIM {
-			continue
+		if b.fates[i] != pb.Fate_FATE_NO_SUCH_CLAIM && s.listedBy(v.claim(), s.Index).Empty() {
+			return false
 		}
-		if second := s.status(v.claim()).second; second == nil || second.calledIn > s.Index {
+	}
+	return true
+}
+
+// allHaveSamples reports whether each slot of a second round's ballot is called for some sample. All its claims must exist.
+func (s *View) allHaveSamples(b *Ballot) bool {
+	for i, v := range b.read {
+		if b.round.Checks(b.place(i).Slot, s.listedBy(v.claim(), s.Index)).Empty() {
 			return false
 		}
 	}
@@ -132,7 +138,7 @@ func (c *Court) canMark(claim, round uint32) bool {
 	if round == protocol.FirstRound {
 		return c.IsOpened(claim)
 	}
-	return c.status(claim).second != nil
+	return c.isCalled(claim)
 }
 
 // fateBySeal judges a ballot's vote on a place as far as the seal alone can.

@@ -36,13 +36,30 @@ type status struct {
 // secondCommittee is a claim's call and the votes that answer it.
 type secondCommittee struct {
 	calledAt int64
-	// calledIn is the index of the entry.
-	calledIn uint64
 	listed   vote.Samples
-	// Every reader of a vote needs those. Apply writes the rest all the time, so it begins on the next cache line.
-	_ [32]byte
-	// cast and invalid are by position, and lateValid by slot.
-	cast, invalid, lateValid secondBits
+	// cast and invalid are by position, and lateValid by slot. The first is part of the court's secondCast.
+	cast               *secondBits
+	invalid, lateValid secondBits
+}
+
+// summons repeats what each brief and vote of the second round needs of a claim's status, which is three pointers away.
+// It changes just before the status does.
+type summons struct {
+	// listed is written before calledIn, and read only after it.
+	listed vote.Samples
+	// calledIn is the index of the entry that called the claim, or 0.
+	calledIn   atomic.Uint64
+	ruledFalse atomic.Bool
+}
+
+func (c *Court) isCalled(claim uint32) bool { return c.summons[claim].calledIn.Load() != 0 }
+
+// listedBy returns the samples for which a claim was called by an entry, or before it.
+func (c *Court) listedBy(claim uint32, index uint64) vote.Samples {
+	if calledIn := c.summons[claim].calledIn.Load(); calledIn == 0 || calledIn > index {
+		return vote.Samples{}
+	}
+	return c.summons[claim].listed
 }
 
 // untouched is the status of a claim to which nothing has happened.
@@ -63,6 +80,9 @@ func (c *Court) change(claim uint32, edit func(*status)) {
 
 func (c *Court) setStatus(claim uint32, s *status) {
 	c.changes.Note(&c.statuses[claim], c.statuses[claim].Load())
+	if s.ruledFalse {
+		c.summons[claim].ruledFalse.Store(true)
+	}
 	c.statuses[claim].Store(s)
 }
 
@@ -70,7 +90,7 @@ func (c *Court) open(claim uint32, outputs *vote.Outputs, stamp int64) {
 	c.dockets[claim].outputs = outputs
 	c.changes.Note(&c.claims[claim].openedAt, int64(0))
 	c.claims[claim].openedAt.Store(stamp) // guard: opening-time
-	c.openedBits[claim/64].Or(1 << (claim % 64))
+	c.opened.add(claim)
 }
 
 // final reports whether it is known for good whether the claim is accepted.
