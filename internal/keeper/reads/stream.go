@@ -50,11 +50,18 @@ func (s *Service) StreamFacts(ctx context.Context, r *pb.StreamFactsRequest, str
 			}
 			continue
 		}
+		if r.GetOnce() {
+			answer, err := s.NextFacts(ctx, r)
+			if err != nil {
+				return err
+			}
+			return stream.Send(answer)
+		}
 		facts, err := s.factsFrom(ctx, cursor)
 		if err != nil {
 			return err
 		}
-		if err := stream.Send(&pb.StreamFactsResponse{Facts: facts}); err != nil || r.GetOnce() {
+		if err := stream.Send(&pb.StreamFactsResponse{Facts: facts}); err != nil {
 			return err
 		}
 		cursor += uint64(len(facts))
