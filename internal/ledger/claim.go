@@ -49,8 +49,10 @@ func (s *state) planClaimAt(posted *pb.Claim, claimedAt int64, posts int32) (cha
 	case funds < stake:
 		return nil, pb.Refuse(pb.Reason_REASON_UNFUNDED, "a score of %d needs %d for fee and bond, and this key has %d; ask the operator for credit", posted.GetScore(), stake, funds)
 	}
+	// The change names no part of h, which would move all of that to the heap.
+	isFirst, postsNow, postsQuarter := h.Score == 0, h.Posts+posts, h.PostsQuarter
 	return func(l *Ledger) {
-		if h.Score == 0 {
+		if isFirst {
 			l.counts().Claims++
 		}
 		a.Change(func(to *bank.Holding) {
@@ -61,7 +63,7 @@ func (s *state) planClaimAt(posted *pb.Claim, claimedAt int64, posts int32) (cha
 			to.Score, to.Root, to.ClaimedAt = posted.GetScore(), [32]byte(posted.GetRoot()), claimedAt
 			to.KnowsNextRules = posted.GetKnowsNextRules()
 			to.Class = posted.GetClass()
-			to.Posts, to.PostsQuarter = h.Posts+posts, h.PostsQuarter
+			to.Posts, to.PostsQuarter = postsNow, postsQuarter
 		})
 	}, nil
 }
