@@ -72,9 +72,11 @@ const mib = 1 << 20
 const (
 	// burstGarbage is how much more garbage may gather between two collections.
 	burstGarbage = 128 * mib
-	// Before a seal, memory is prepared for what each claim adds to the record, and for its garbage up to
-	// burstGarbage, which the heap takes in any case. More than mostBurstBytes in all would raise the peak.
-	burstBytesAClaim, garbageAClaim, mostBurstBytes = 3500, 32 << 10, 1024 * mib
+	// Before a seal, memory is prepared for what each claim adds to the record and as much garbage, which makes collections rare.
+	// So it is for more garbage up to burstGarbage, which the heap takes in any case.
+	burstBytesAClaim, garbageAClaim = 8000, 32 << 10
+	// All that is at most mostBurstBytes, and one part in burstMemoryParts of the memory limit.
+	mostBurstBytes, burstMemoryParts = 1024 * mib, 4
 	// leastBurstClaims is the smallest epoch that is worth preparing for.
 	leastBurstClaims = 1024
 )
@@ -324,7 +326,7 @@ func (k *Keeper) Run(parent context.Context, api, peers net.Listener) error {
 	headroom.Reserve(burstGarbage)
 	k.bursts.Bytes = func() int {
 		claims := int(k.core.View().Summary().GetCounts().GetClaims())
-		return min(claims*burstBytesAClaim+min(claims*garbageAClaim, burstGarbage), mostBurstBytes)
+		return min(claims*burstBytesAClaim+min(claims*garbageAClaim, burstGarbage), int(min(k.memory()/burstMemoryParts, mostBurstBytes)))
 	}
 	k.members.UpdateAddresses()
 	group, ctx := errgroup.WithContext(parent)

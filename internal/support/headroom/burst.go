@@ -12,8 +12,8 @@ import (
 const (
 	// Memory is prepared this long before a burst, or halfway to it if that is later. That keeps its two collections clear of hosts' last raises.
 	prepareAhead = 12 * time.Second
-	// burstLength is how long after that the heap keeps its larger size.
-	burstLength = prepareAhead + 15*time.Second
+	// burstLength is how long after that the heap keeps its larger size. That covers a second round of votes too.
+	burstLength = prepareAhead + time.Minute
 	// roomPercent is how far the heap may grow for a burst, relative to what is prepared. Go may collect once 70% of
 	// the room is used. If it did during Prepare, the last collection would find a small heap, and give the pages back.
 	roomPercent = 160
