@@ -12,6 +12,12 @@ Version 7 has run with 24,000 hosts on a trivial puzzle, and with 2,000 on a mod
 
 The later runs asked what the changes below gain at that size, and whether checkers carry the two costly targets.
 
+Sets 5 and later ask three more, which need eight cores a keeper and real distances:
+
+4. Do an earlier call, full workers and cheaper second votes bring the bad day under 60 s, beside the build before them on the same machines?
+5. Where does the seal's time go, entry by entry?
+6. Does the released code meet each row of the target, with a keeper that lies, and with the real window of 600 s?
+
 ## Method
 
 [bench/scale](../bench/scale/README.md#the-target) has the commands, and its `table.py` prints the tables. There were about 42 virtual machines with 296 cores, which were new for each of four sets of runs: six keepers of 8 cores and the relays in three sites 80 ms apart, 24 machines of 8 for the hosts, and an observer.
