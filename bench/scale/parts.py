@@ -297,6 +297,7 @@ class Machine:
         self.wait_for("the observer", lambda: observer.poll() is not None)
         drop.mark("observed")
         self.await_all("json", self.names)
+        print("played, so the other machines are free", flush=True)
         for file in Path("net/history").iterdir():
             shutil.move(file, drop.FOLDER)
         began = time.time()
