@@ -66,6 +66,19 @@ func TestTheReleaseArchivesAreStaticAndRunTheDemo(t *testing.T) {
 		}
 		binary.Close()
 	}
+	for platform, program := range map[string]string{"darwin-amd64": "assay", "darwin-arm64": "assay", "windows-amd64": "assay.exe"} {
+		name := "assay-v1.2.3-" + platform
+		runIn(t, out, nil, "tar", "xzf", name+".tar.gz")
+		runIn(t, filepath.Join(out, name), nil, "ls", "docs/hosts-systems.md", "deploy/launchd/assay-host.plist")
+		system, arch, _ := strings.Cut(platform, "-")
+		built := runIn(t, ".", nil, "go", "version", "-m", filepath.Join(out, name, program))
+		if !strings.Contains(built, "GOOS="+system) || !strings.Contains(built, "GOARCH="+arch) {
+			t.Errorf("%s holds:\n%s", name, built)
+		}
+	}
+	if journals := get(filepath.Glob(filepath.Join(out, "*", "journal"))); len(journals) > 0 {
+		t.Errorf("the journal is in %v", journals)
+	}
 	program := filepath.Join(out, "assay-v1.2.3-linux-"+runtime.GOARCH, "assay")
 	if version := runIn(t, out, nil, program, "version"); !strings.HasPrefix(version, "assay v1.2.3 ") {
 		t.Errorf("version: %s", version)

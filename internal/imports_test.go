@@ -17,7 +17,7 @@ import (
 // beneath them. A package may import its own group and lower layers, but no other group of its layer.
 var layers = [][]string{
 	{"internal/support"},
-	{"beacon committee odds proof proto protocol puzzle scenarios vectors vote"},
+	{"beacon committee deploy/systemd odds proof proto protocol puzzle scenarios vectors vote"},
 	{"internal/ledger internal/legacy", "internal/storage", "internal/wire", "internal/consensus/pki", "internal/inspect/results", "internal/operator/csvfile"},
 	{"internal/consensus internal/legacy/handover internal/legacy/replica", "client"},
 	{"internal/setup", "internal/serve", "internal/owner"},

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/owner"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -22,6 +23,7 @@ import (
 type joining struct {
 	*hostFlags
 	networkID, name, tokenFile string
+	service                    bool
 }
 
 func hostJoinCommand(f *hostFlags) *cobra.Command {
@@ -35,15 +37,19 @@ keeps the file in the host's folder. The host's commands then need no --network.
 With --name, it prints an application. Give that to the market with your deposit.
 With --token, the host becomes a machine of the token's owner instead, who funds it.
 
+With --service, run as root, systemd runs the host from now on, with the host's flags that this
+command was given. Its folder is then /var/lib/assay-host.
+
 It is safe to repeat. Given alone, it undoes "assay host leave".`,
 		Example: `  assay host join https://market.example/network.json --network-id HEX --name rig-7
-  assay host join https://market.example/network.json --network-id HEX --token fleet.token --name "$(hostname)"`,
+  assay host join https://market.example/network.json --network-id HEX --token fleet.token --name "$(hostname)" --service`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: j.run,
 	}
 	cmd.Flags().StringVar(&j.networkID, "network-id", "", "the network's ID in `hex`, which the market publishes")
 	cmd.Flags().StringVar(&j.name, "name", "", "the name to apply or enrol under")
 	cmd.Flags().StringVar(&j.tokenFile, "token", "", "enrol, for good, with the token in this `file` from assay owner token")
+	cmd.Flags().BoolVar(&j.service, "service", false, "also install the host as a service of systemd, and start it")
 	return cmd
 }
 
@@ -51,6 +57,21 @@ func (j *joining) run(cmd *cobra.Command, args []string) error {
 	if (len(args) > 0) != (j.networkID != "") {
 		return errors.New("a URL and --network-id go together; the market publishes both")
 	}
+	if j.service {
+		return j.runAsService(cmd, args)
+	}
+	return j.join(cmd, args)
+}
+
+// nextStep is advice for a host that no service will start.
+func (j *joining) nextStep(advice string) string {
+	if j.service {
+		return ""
+	}
+	return advice
+}
+
+func (j *joining) join(cmd *cobra.Command, args []string) error {
 	if len(args) > 0 || j.name != "" || j.tokenFile != "" {
 		if _, _, err := j.initKey(cmd.Context(), ""); err != nil {
 			return err
@@ -88,7 +109,7 @@ func (j *joining) run(cmd *cobra.Command, args []string) error {
 	}
 	cmd.PrintErrf("The secret key is %s. Back it up, and run it on one machine only.\n"+
 		"Give the market the line above with your deposit; `assay host test` says how much.\n"+
-		"Once that is credited, run `assay host address`, and start `assay host`.\n", j.keyPath())
+		"Once that is credited, run `assay host address`%s.\n", j.keyPath(), j.nextStep(", and start `assay host`"))
 	return nil
 }
 
@@ -101,6 +122,10 @@ func (j *joining) fetchNetwork(ctx context.Context, url string) error {
 	if err != nil {
 		return err
 	}
+	return j.keepNetwork(network)
+}
+
+func (j *joining) keepNetwork(network *pb.Network) error {
 	text, err := protocol.FormatNetwork(network)
 	if err != nil {
 		return err
@@ -137,7 +162,7 @@ func (j *joining) enrol(cmd *cobra.Command, m *machine) error {
 	if err := token.Enrol(cmd.Context(), m.client, m.signer, csvfile.Name(j.name)); err != nil {
 		return safeToRepeat(err)
 	}
-	_, err := fmt.Fprintf(cmd.OutOrStdout(), "Host %x is a machine of owner %x. Start `assay host`.\n", m.signer.Public(), token.Owner)
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), "Host %x is a machine of owner %x.%s\n", m.signer.Public(), token.Owner, j.nextStep(" Start `assay host`."))
 	return err
 }
 
@@ -151,9 +176,13 @@ func (f *hostFlags) preferJoinedNetwork(top *cobra.Command) {
 		if err := configure(cmd, args); err != nil {
 			return err
 		}
-		if _, err := os.Stat(f.joinedNetwork()); err == nil && !cmd.Flags().Changed("network") {
-			f.network.path = f.joinedNetwork()
-		}
+		f.useJoinedNetwork(cmd)
 		return nil
+	}
+}
+
+func (f *hostFlags) useJoinedNetwork(cmd *cobra.Command) {
+	if _, err := os.Stat(f.joinedNetwork()); err == nil && !cmd.Flags().Changed("network") {
+		f.network.path = f.joinedNetwork()
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/lab/buildtest"
-	"kestrelgrid.example/assay/internal/lab/testnet/run"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -42,15 +41,6 @@ func unreadPipe(t *testing.T, gone bool) *os.File {
 		t.Fatalf("could not fill the pipe: %v", err)
 	}
 	return writer
-}
-
-func reservedAddress(t *testing.T) string {
-	address, reservation, err := run.ReservePort()
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = reservation.Close() })
-	return address
 }
 
 // awaitMetric waits until a node's metrics have a line.
@@ -126,11 +116,6 @@ func hasExitCode(err error, code int) bool {
 	exit, ok := errors.AsType[*exec.ExitError](err)
 	return ok && exit.ExitCode() == code
 }
-
-// fullDisk takes no output.
-type fullDisk struct{}
-
-func (fullDisk) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
 
 func TestACommandWhoseOutputIsLostFails(t *testing.T) {
 	t.Parallel()

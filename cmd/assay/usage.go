@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -68,7 +70,7 @@ func noteStart(parent *cobra.Command, began *bool) {
 		}
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			*began = true
-			if err := refuseURLs(cmd, args); err != nil {
+			if err := cmp.Or(checkSystem(cmd, runtime.GOOS), refuseURLs(cmd, args)); err != nil {
 				return err
 			}
 			return run(cmd, args)

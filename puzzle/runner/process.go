@@ -9,11 +9,12 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"runtime"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/proctree"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -48,7 +49,8 @@ func locate(ctx context.Context, command []string) ([]string, error) {
 		path, err := exec.LookPath(command[0])
 		located = append([]string{path}, command[1:]...)
 		// Go stands still, all of it, until a program that it starts has been read. The shell does the waiting in its place.
-		if _, noShell := exec.LookPath(shell); noShell == nil {
+		// On Windows any user can put a program at the shell's path.
+		if _, noShell := exec.LookPath(shell); noShell == nil && runtime.GOOS != "windows" {
 			located = append([]string{shell, "-c", `exec "$0" "$@"`}, located...)
 		}
 		found <- err
@@ -63,8 +65,6 @@ func locate(ctx context.Context, command []string) ([]string, error) {
 
 func startProcess(command []string) (*process, error) {
 	p := &process{cmd: exec.Command(command[0], command[1:]...), gone: make(chan struct{})}
-	// With a process group of its own, a script can be killed along with what it has started.
-	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	p.cmd.Stderr, p.cmd.WaitDelay = &p.stderr, exitPatience
 	requests, err := p.cmd.StdinPipe()
 	if err != nil {
@@ -75,12 +75,16 @@ func startProcess(command []string) (*process, error) {
 		return nil, err
 	}
 	p.requests, p.answers = requests, bufio.NewReader(hearing{answers, p})
+	tree, err := proctree.Start(p.cmd)
+	if err != nil {
+		return nil, err
+	}
 	p.kill = sync.OnceFunc(func() {
-		_ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL) // it may have ended already
+		tree.Kill()
 		_, _ = requests.Close(), answers.Close()
 		go p.reap()
 	})
-	return p, p.cmd.Start()
+	return p, nil
 }
 
 // hearing is a program's output, which tells of each read that brings something.
@@ -124,7 +128,7 @@ func (p *process) ask(ctx context.Context, outputs []byte, requests ...request) 
 	<-p.gone
 	if ctx.Err() != nil {
 		err = fmt.Errorf("the runner did not answer (does it flush its output?): %w", context.Cause(ctx))
-	} else if errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) {
+	} else if errors.Is(err, io.EOF) {
 		err = fmt.Errorf("the runner ended before it answered (%s)", p.exit)
 	}
 	if said := p.stderr.text(); said != "" {
@@ -143,7 +147,7 @@ func (p *process) exchange(requests []request, outputs []byte) error {
 			count += r.count
 		}
 		if _, err := p.requests.Write(lines); err != nil {
-			return err
+			return io.EOF // each system has its own error for a pipe that has no reader
 		}
 		if err := p.read(count, outputs); err != nil {
 			return err

@@ -13,9 +13,9 @@ import (
 	"os/exec"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/proctree"
 	"kestrelgrid.example/assay/internal/support/wake"
 )
 
@@ -89,8 +89,6 @@ func (h *Hooks) run(ctx context.Context) {
 
 func (h *Hooks) runGuard(ctx context.Context) error {
 	cmd := exec.Command(h.Command[0], h.Command[1:]...)
-	// In a process group of its own, it is spared a signal to the host's.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	requests, err := cmd.StdinPipe()
 	if err != nil {
 		return err
@@ -99,7 +97,7 @@ func (h *Hooks) runGuard(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := cmd.Start(); err != nil {
+	if err := proctree.StartApart(cmd); err != nil {
 		return err
 	}
 	running, end := context.WithCancelCause(context.Background())

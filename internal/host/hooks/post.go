@@ -3,7 +3,6 @@ package hooks
 import (
 	"os"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -19,12 +18,12 @@ type Post interface {
 	Taken() <-chan struct{}
 }
 
-// A guard locks one byte while its host runs, and another until it ends.
-const hostsByte, ownByte = 0, 1
+// A guard holds one lock while its host runs, and another until it ends.
+const hostsLock, ownLock = 0, 1
 
 const lookGap = 50 * time.Millisecond
 
-// PostAt returns a post that is shared locks on a file or folder. If those cannot be had, no other guard is ever seen.
+// PostAt returns a post that is shared locks in a folder. If those cannot be had, no other guard is ever seen.
 func PostAt(path string) Post {
 	left := make(chan struct{})
 	p := &lockedPost{leave: sync.OnceFunc(func() { close(left) }), alone: make(chan struct{}), taken: make(chan struct{})}
@@ -47,33 +46,24 @@ func (p *lockedPost) Taken() <-chan struct{} { return p.taken }
 // take may hang with the disk. The file stays open until the process ends.
 func (p *lockedPost) take(path string, left <-chan struct{}) (inherited bool) {
 	var err error
-	if p.file, err = os.Open(path); err != nil {
+	if p.file, err = openLocks(path); err != nil {
 		return false
 	}
-	inherited = p.heldByAnother(ownByte)
-	p.set(ownByte, syscall.F_RDLCK)
-	p.set(hostsByte, syscall.F_RDLCK)
-	go p.closeOnceHeld(p.alone, ownByte, false)
+	inherited = p.heldByAnother(ownLock)
+	p.lock(ownLock)
+	p.lock(hostsLock)
+	go p.closeOnceHeld(p.alone, ownLock, false)
 	go func() {
 		<-left
-		p.set(hostsByte, syscall.F_UNLCK)
-		p.closeOnceHeld(p.taken, hostsByte, true)
+		p.unlock(hostsLock)
+		p.closeOnceHeld(p.taken, hostsLock, true)
 	}()
 	return inherited
 }
 
-func (p *lockedPost) closeOnceHeld(signal chan<- struct{}, at int64, held bool) {
-	for p.heldByAnother(at) != held {
+func (p *lockedPost) closeOnceHeld(signal chan<- struct{}, which int64, held bool) {
+	for p.heldByAnother(which) != held {
 		time.Sleep(lookGap)
 	}
 	close(signal)
-}
-
-func (p *lockedPost) set(at int64, kind int16) {
-	_ = syscall.FcntlFlock(p.file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: kind, Start: at, Len: 1}) // it is then not seen
-}
-
-func (p *lockedPost) heldByAnother(at int64) bool {
-	other := syscall.Flock_t{Type: syscall.F_WRLCK, Start: at, Len: 1}
-	return syscall.FcntlFlock(p.file.Fd(), syscall.F_GETLK, &other) == nil && other.Type != syscall.F_UNLCK
 }

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"syscall"
 	"time"
+
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/proctree"
 )
 
 // shownOutput is how many of a failed program's last bytes go into its error.
@@ -18,30 +20,31 @@ const shownOutput = 512
 // diskPatience is how long a guard waits for a disk. The hooks run without one.
 const diskPatience = time.Second
 
-// Program returns the hook that runs a program with its arguments. If it is cut short, so is its process group.
+// Program returns the hook that runs a program with its arguments. If it is cut short, so is all that it has started.
 func Program(command []string) Hook { return program(command, newOutput) }
 
 func program(command []string, newOutput func() *os.File) Hook {
 	return func(ctx context.Context) error {
 		cmd := exec.Command(command[0], command[1:]...)
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 		// With a pipe, a job that the hook starts would hold the hook up, and die of the pipe's end.
 		output := promptly(newOutput)
 		if output != nil {
 			defer func() { go output.Close() }()
 			cmd.Stderr = output
 		}
-		if err := cmd.Start(); err != nil {
+		tree, err := proctree.Start(cmd)
+		if err != nil {
 			return err
 		}
 		exited := make(chan error, 1)
 		go func() { exited <- cmd.Wait() }()
 		select {
 		case err := <-exited:
+			tree.Release()
 			return cmp.Or(promptly(func() error { return withLastWords(err, output) }), err)
 		case <-ctx.Done():
 			// One that is stuck in the kernel outlives this, so it is not waited for.
-			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+			tree.Kill()
 			return errors.New("it did not end in time, and was killed")
 		}
 	}
@@ -49,10 +52,7 @@ func program(command []string, newOutput func() *os.File) Hook {
 
 // newOutput returns a file with no name, or nil. It is not in memory, since a job that the hook starts may write to it for ever.
 func newOutput() *os.File {
-	file, err := os.CreateTemp("", "assay-hook-")
-	if err == nil {
-		_ = os.Remove(file.Name()) // it stays open
-	}
+	file, _ := disk.Nameless("")
 	return file
 }
 

@@ -119,7 +119,7 @@ func fromFolder(f *pflag.Flag, value, dir string) (string, error) {
 	case isPath(kind, value):
 		return filepath.Join(dir, value), CheckPath(value)
 	case kind == "program":
-		if words := Words(value); len(words) > 0 && strings.Contains(words[0], "/") && !filepath.IsAbs(words[0]) {
+		if words := Words(value); len(words) > 0 && filepath.Base(words[0]) != words[0] && !filepath.IsAbs(words[0]) {
 			whole, err := filepath.Abs(dir)
 			return strings.ReplaceAll(whole, " ", keptSpace) + "/" + strings.TrimSpace(value), err
 		}

@@ -17,7 +17,6 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
-	"runtime"
 	"strings"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
@@ -38,9 +37,6 @@ const (
 const publicLabel = "Public key:"
 
 var publicLine = regexp.MustCompile(`(?m)^` + publicLabel + `(.*)$`)
-
-// otherUsers are the mode bits of those outside a file's owner and group.
-const otherUsers = 0o007
 
 // Generate makes an Ed25519 key that lacks the owners' mark, and saves it to a new file.
 func Generate(path string) (ed25519.PrivateKey, error) { return generate(path, false, WriteSecret) }
@@ -109,15 +105,11 @@ func LoadPrivate(path string) (ed25519.PrivateKey, error) {
 }
 
 func checkPrivate(path string) error {
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
+	remedy, err := disk.Exposed(path)
+	if remedy != "" {
+		return fmt.Errorf("other users have access to %s, and whoever reads it can sign with it: run `%s`", path, remedy)
 	}
-	// Windows has no such modes.
-	if info.Mode().Perm()&otherUsers != 0 && runtime.GOOS != "windows" {
-		return fmt.Errorf("other users have access to %[1]s, and whoever reads it can sign with it: run `chmod 600 %[1]s`", path)
-	}
-	return nil
+	return err
 }
 
 // Public returns the public half of a key.

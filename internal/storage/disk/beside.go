@@ -40,7 +40,7 @@ func newDraftBeside(path string, heir func(folder Pinned, name string) user) (*D
 // createHeld makes the file of a draft for a name.
 func createHeld(folder Pinned, of string) (name string, _ *os.File, _ error) {
 	name = "." + of + "." + rand.Text() + draftSuffix
-	file, err := folder.root.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := folder.createNew(name)
 	if err != nil {
 		return "", nil, err
 	}

@@ -12,7 +12,8 @@ import (
 // durably if they are missing.
 func OS(path string) (FS, error) {
 	path = filepath.Clean(path)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+	// A drive that is missing has no parent.
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) && filepath.Dir(path) != path {
 		parent, err := OS(filepath.Dir(path))
 		if err != nil {
 			return nil, err
@@ -46,16 +47,16 @@ func (d osFolder) Open(name string) (File, error) { return d.open(name, os.O_RDO
 func (d osFolder) Edit(name string) (File, error) { return d.open(name, os.O_RDWR) }
 
 func (d osFolder) open(name string, flag int) (File, error) {
-	file, err := os.OpenFile(d.Path(name), flag, 0o600)
+	file, err := openFile(d.Path(name), flag)
 	if err != nil {
 		return nil, err
 	}
 	return osFile{file}, nil
 }
 
-func (d osFolder) Rename(from, to string) error { return os.Rename(d.Path(from), d.Path(to)) }
-
-func (d osFolder) Remove(name string) error { return os.Remove(d.Path(name)) }
+func (d osFolder) Remove(name string) error {
+	return onceUnshared(func() error { return os.Remove(d.Path(name)) })
+}
 
 func (d osFolder) List() ([]string, error) {
 	entries, err := os.ReadDir(string(d))
@@ -77,21 +78,13 @@ func filesAmong(entries []fs.DirEntry) []string {
 
 func (d osFolder) Sync() error { return syncPath(string(d)) }
 
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
 func (d osFolder) Sub(name string) (FS, error) {
 	if folder := openIfHosted(string(d)); folder != nil {
 		if err := errors.Join(folder.mkdir(name), folder.Close()); err != nil {
 			return nil, fmt.Errorf("%s: %w", d, err)
 		}
 	}
-	if err := os.MkdirAll(d.Path(name), 0o700); err != nil {
+	if err := makeFolder(d.Path(name)); err != nil {
 		return nil, err
 	}
 	return osFolder(d.Path(name)), d.Sync()

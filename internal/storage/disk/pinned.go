@@ -132,10 +132,9 @@ func (p Pinned) opened(file *os.File, err error) (File, error) {
 }
 
 // Rename implements [FS].
-func (p Pinned) Rename(from, to string) error { return p.named(p.root.Rename(p.at(from), p.at(to))) }
-
-// Remove implements [FS].
-func (p Pinned) Remove(name string) error { return p.named(p.root.Remove(p.at(name))) }
+func (p Pinned) Rename(from, to string) error {
+	return p.named(onceUnshared(func() error { return p.root.Rename(p.at(from), p.at(to)) }))
+}
 
 // Chmod changes a file's mode.
 func (p Pinned) Chmod(name string, mode fs.FileMode) error {
@@ -149,15 +148,6 @@ func (p Pinned) List() ([]string, error) {
 		return nil, p.named(err)
 	}
 	return filesAmong(entries), nil
-}
-
-// Sync implements [FS].
-func (p Pinned) Sync() error {
-	folder, err := p.root.Open(p.within)
-	if err != nil {
-		return p.named(err)
-	}
-	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // Sub implements [FS].

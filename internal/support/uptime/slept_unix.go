@@ -1,3 +1,5 @@
+//go:build linux || darwin
+
 package uptime
 
 import (
@@ -9,7 +11,7 @@ import (
 // slept errs low, since it reads the clock that runs through a suspension first.
 func slept() time.Duration {
 	var booted, awake unix.Timespec
-	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &booted) != nil || unix.ClockGettime(unix.CLOCK_MONOTONIC, &awake) != nil {
+	if unix.ClockGettime(sinceBoot, &booted) != nil || unix.ClockGettime(whileAwake, &awake) != nil {
 		return 0
 	}
 	return time.Duration(max(booted.Nano()-awake.Nano(), 0))
