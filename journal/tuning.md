@@ -25,7 +25,7 @@ The manual says what an operator or a host can observe: when [a keeper lags](../
 | `claims` in one `ListHosts` | 500 |
 | `hosts` in one `GetAccounts` | 25 |
 | searched for one page | about 1,000 files by `ListHistory` or `ListStatement`, and 4,096 accounts by `ListAccounts`. So a page may be short or empty, and have a next one. |
-| facts in one message of `StreamFacts` | 512 |
+| facts in one message of `StreamFacts` | 512, or 4,096 with `once` |
 | a page of the feed | 8,192 items, of 64 epochs. A keeper keeps 128 MiB of small epochs for it in memory, and 4 million items of large ones in `feed/`, at up to 100 bytes each; always at least two epochs. |
 | facts in one request for proofs | 8 |
 | statement lines in one request for a proof | 100 |
