@@ -192,9 +192,7 @@ func (r *round) cast(t *begunTask, tags []vote.Tag) {
 	}
 	if f := t.Finding; f != nil && t.given == nil {
 		if bytes.Equal(t.outputs.At(int(f.GetSample())), f.GetOpenedOutput()[:puzzle.ShortSize]) {
-			r.finished++
-			r.counters.CheckErrors.Add(1)
-			r.log.Warn("a sample that the keepers found wrong is right here", "claim", t.Claim, "advice", adviceDisagree)
+			r.refute(t.task)
 			return
 		}
 		clear(tags)

@@ -39,3 +39,14 @@ func (r *round) confirmFinding(t *task) {
 		_ = r.checker.Run(r.ctx, []vote.Check{check}) // a sample with no result outvotes nothing
 	}
 }
+
+// refute takes a task whose sample is right here, though it was found wrong. That is one keeper's word, so the duty is asked for again,
+// which another keeper answers. If the finding is true, the fault is this machine's, and it never votes. The caller holds the lock.
+func (r *round) refute(t *task) {
+	r.pending = append(r.pending, t.slots)
+	if !slices.Contains(r.refuted, t.Claim) {
+		r.refuted = append(r.refuted, t.Claim)
+		r.counters.CheckErrors.Add(1)
+		r.log.Warn("a sample that the keepers found wrong is right here", "claim", t.Claim, "advice", adviceDisagree)
+	}
+}

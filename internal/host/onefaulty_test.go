@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -263,4 +264,30 @@ func TestAHostFollowsAStepOfRecordTimeBeforeItsLastRaises(t *testing.T) {
 			r.wantClockOf(h)
 		})
 	}
+}
+
+func TestAnInventedFindingWithTheRightOutputCostsAHostNoVote(t *testing.T) {
+	bothWays(t, func(t *testing.T, polled bool) {
+		r := newRecord(t, equalWeights(2)...)
+		var opened sync.Map
+		leak := &tap{before: func(request proto.Message) error {
+			if q, ok := request.(*pb.PostOpeningRequest); ok {
+				opened.Store(string(q.GetOpening().GetHost()), vote.Opened(q.GetOpening().GetOutputs()))
+			}
+			return nil
+		}}
+		keepers := newFiveKeepers(r, polled)
+		keepers.all[0].lie = altering(func(a *pb.GetBriefsResponse) {
+			briefs, _ := vote.ParseBriefs(a.GetBriefs(), 1)
+			for _, b := range briefs {
+				if outputs, is := opened.Load(string(b.Host[:])); is {
+					a.Findings = append(a.Findings, &pb.Finding{Claim: b.Claim, OpenedOutput: outputs.(*vote.Outputs).At(0)})
+				}
+			}
+		})
+		h := r.start(0, honest, keepers.install)
+		r.start(1, honest, leak.install)
+		r.wantPaid(r.settle(), 0, testScore)
+		h.log.want(t, "is right here")
+	})
 }

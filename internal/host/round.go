@@ -44,8 +44,10 @@ type round struct {
 	// pressed is set once a review has found time short, and timedUsual once a worker has then begun to time a module's samples.
 	pressed, timedUsual atomic.Bool
 
-	mu      sync.Mutex
-	drawn   bool
+	mu    sync.Mutex
+	drawn bool
+	// refuted has the claims whose finding this machine has not borne out.
+	refuted []uint32
 	pending []duty
 	// fetching is set while a goroutine asks for the briefs of the pending duties.
 	fetching bool
