@@ -14,17 +14,17 @@ import (
 type settings struct{ open, next map[string]*pb.Params }
 
 func (s *state) settings() settings {
-	all := settings{map[string]*pb.Params{}, map[string]*pb.Params{protocol.MainClass: s.nextParams}}
+	all := settings{map[string]*pb.Params{}, map[string]*pb.Params{protocol.MainClass: s.priced(s.nextParams)}}
 	for _, class := range protocol.Classes(s.summary) {
 		all.open[class] = s.paramsOf(class)
 	}
 	for _, class := range s.nextClasses {
-		all.next[class.GetName()] = class.GetParams()
+		all.next[class.GetName()] = s.priced(class.GetParams())
 	}
 	return all
 }
 
-// notifyOfSettings tells of each class whose settings an order has changed. One on the main class can change the timetables of all.
+// notifyOfSettings tells of each class whose settings an order has changed, or the end of shadow. One on the main class can change the timetables of all.
 func (l *Ledger) notifyOfSettings(orderID string, was settings) {
 	now := l.settings()
 	tell := func(epoch uint64, was, now map[string]*pb.Params) {

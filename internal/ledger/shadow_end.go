@@ -34,8 +34,10 @@ func (l *Ledger) endShadow(accounts []*pb.Account) {
 		l.importBalance(next, row.GetBalance())
 		l.importWeight(next, row.GetWeight(), scales[next.GetClass()])
 	}
+	was := l.settings()
 	l.shadow = shallow.Copy(l.shadow)
 	l.shadow.Rows, l.shadow.LiveEpoch = nil, l.number()+1
+	l.notifyOfSettings("", was)
 }
 
 // weighedPace returns an account's pace in this epoch, if that has left it with weight.

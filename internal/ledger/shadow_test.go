@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"testing"
@@ -223,4 +224,26 @@ func TestGoingLiveMeetsOwnersBansAndAnEpochWithNoWork(t *testing.T) {
 	pay := absent.In(workAndVote(t, n, []*ledgertest.Host{machine, absent})).GetPayout()
 	equal(t, "the first reward of a weight that nothing could scale", pay.GetReward(), pay.GetEarned())
 	equal(t, "what the machine keeps", protocol.Total(n.AccountOf(machine.Public())), loaded)
+}
+
+func TestNoticesGiveNoPricesInShadowAndTellOfThemOnGoingLive(t *testing.T) {
+	n := inShadow(t, 1)
+	wantTold := func() {
+		t.Helper()
+		var told *pb.ClassSettings
+		for notice := range n.Settle().(*ledger.View).Notices(0) {
+			told = cmp.Or(notice.GetSettings(), told)
+		}
+		if open := n.Open().Summary(); told.GetFromEpoch() != open.GetNumber() || !proto.Equal(told.GetParams(), open.GetParams()) {
+			t.Errorf("epoch %d runs by {%v}, but the notice says {%v}", open.GetNumber(), open.GetParams(), told)
+		}
+	}
+	params := proto.CloneOf(n.Open().NextParams())
+	params.MinScore++
+	accept(t, operatorGives(n, &pb.Order{Params: params}))
+	wantTold()
+	n.RunWhile(func() bool { return n.Open().Phase() < pb.Phase_PHASE_WORK })
+	goLive(t, n, importOf(n.Hosts))
+	wantTold()
+	equal(t, "in shadow", isInShadow(n), false)
 }
