@@ -104,6 +104,10 @@ func (s *hostStatus) readRecord(ctx context.Context, m *machine) error {
 	if err == nil {
 		s.Recent, err = explain.ReadRecent(ctx, m.hasty, m.signer.Public(), now.GetEpoch().GetNumber())
 	}
+	var settings *pb.GetSettingsResponse
+	if err == nil {
+		settings, err = m.hasty.GetSettings(ctx, new(pb.GetSettingsRequest))
+	}
 	if err != nil {
 		s.adviseIf(client.Retryable(err), "The network does not answer. Check this machine's link, and then ask the market's operator.")
 		s.adviseIf(!client.Retryable(err), "The keepers say: %v.", err)
@@ -115,6 +119,10 @@ func (s *hostStatus) readRecord(ctx context.Context, m *machine) error {
 	s.Name, s.Owner, s.Class, s.Trial = a.GetName(), hex.EncodeToString(a.GetOwner()), protocol.ClassName(a.GetClass()), params.GetTrial()
 	s.Score, s.Weight, s.Absence = standing.GetScore(), a.GetWeight(), explain.Absence(a.GetAbsence())
 	s.Held, s.Earnings, s.Payable = protocol.Total(a), a.GetEarnings(), protocol.Payable(a)
+	if settings.GetPayoutDelayMs() > 0 && s.Owner == "" {
+		s.Payable = min(s.Payable, protocol.Due(a))
+		s.adviseIf(a != nil && a.GetPayee().GetAddress()+a.GetPayee().GetNextAddress() == "", "It has no payout address, so no payout reaches it. Give one with `assay host address`.")
+	}
 	if standing.GetBan() != nil {
 		s.Ban = protocol.DescribeBan(m.signer.Public(), standing.GetBan())
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/inspect/explain"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
@@ -60,5 +61,17 @@ func TestAHostsStatusNeedsNoFlagInItsFolder(t *testing.T) {
 	out, err := outputOf(hostCommand(), "status")
 	if err != nil || !strings.Contains(out, "in shadow") || strings.Contains(out, "deposit") {
 		t.Errorf("it says %s (%v)", out, err)
+	}
+}
+
+func TestAHostsStatusCallsNothingPayableWithoutAnAddress(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Play()
+	c.TakeAddresses(time.Millisecond)
+	out := expectOn(t, c, hostCommand(), 0, "no payout address", "status", "--dir", folderOf(t, c.Hosts[0]), "--json")
+	if s := decodeAll[hostStatus](t, out)[0]; s.Earnings == 0 || s.Payable > 0 {
+		t.Errorf("the status is %+v", s)
 	}
 }

@@ -60,10 +60,14 @@ The record cannot show whose fault a loss was, so give just the incident's epoch
 			return err
 		case isOpen:
 			return fmt.Errorf("the record has not reached the end of that time; the last settled epoch is %d", span.last)
-		case span.first > span.last:
+		}
+		if err := span.addEpochUnderWay(cmd.Context(), c); err != nil {
+			return err
+		}
+		if span.first > span.last {
 			return errors.New("no epoch was " + span.dates())
 		}
-		losses, err := explain.Incident(cmd.Context(), c, span.first, span.last, span.showProgress(cmd))
+		losses, stopped, err := explain.Incident(cmd.Context(), c, span.first, span.last, span.showProgress(cmd))
 		if err != nil {
 			return err
 		}
@@ -77,7 +81,10 @@ The record cannot show whose fault a loss was, so give just the incident's epoch
 		}
 		cmd.PrintErrf("Epochs %d to %d: %d hosts lost %v in all.\n", span.first, span.last, len(losses), total)
 		if dates := span.dates(); dates != "" {
-			cmd.PrintErrf("These are the epochs %s.\n", dates)
+			cmd.PrintErrf("These are the epochs %s%s.\n", dates, span.added)
+		}
+		if stopped > 0 {
+			cmd.PrintErrf("%d hosts had stopped claiming before epoch %d, and get nothing. If the incident began earlier, give that as --from.\n", stopped, span.first)
 		}
 		const header = "HOST\tLOST\tNO CLAIM\tUNCHECKED CLAIM\tLOW SCORE\tVOTES\tFADED WEIGHT\tFADED WEIGHT, LATER"
 		return listing[explain.IncidentLoss, lossRow]{lossRowsFor(accounts), header, lossRow.cells}.printAll(cmd, format, losses)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/inspect/explain"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
@@ -103,5 +104,38 @@ func TestAFileOfLossesPaysOwnersAndKeepsNamesAsText(t *testing.T) {
 	noError(t, err)
 	if !strings.Contains(file.String(), hex.EncodeToString(payee)+",'=owner,7,yes,'-rig,") || len(rows) != 2 || !rows[0].Earnings || rows[1].Amount != 7 {
 		t.Errorf("the file\n%sreads as %+v", &file, rows)
+	}
+}
+
+func TestLossesByTimesCoverTheEpochInWhichTheIncidentEnded(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Play()
+	open := c.RunTo(2, pb.Phase_PHASE_WORK)
+	at := func(afterMs int64) string { return time.UnixMilli(open.GetWorkAt() + afterMs).Format(time.RFC3339Nano) }
+	c.RunPast(open.GetWorkAt() + 2)
+	expectOn(t, c, lossesCommand(), exitBadInput, "is not settled yet", "--from", at(1), "--to", at(2))
+	playWith(c, c.Hosts[:3]...)
+	expectOn(t, c, lossesCommand(), 0, "host-3", "--from", at(1), "--to", at(2))
+}
+
+func TestABanThatEndsWithinItsEpochIsNoLoss(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	c.Play()
+	expectOn(t, c, holdCommand(), 0, "", "--epoch", "3")
+	e := c.Seal(c.Hosts...)
+	c.Open(e, c.Hosts...)
+	c.Vote(e, c.Hosts...)
+	c.RunTo(3, pb.Phase_PHASE_WAITING)
+	expectOn(t, c, banCommand(), 0, "", "host-3", "--reason", "terms")
+	expectOn(t, c, releaseCommand(), 0, "")
+	c.RunPast(c.RunTo(3, pb.Phase_PHASE_WORK).GetWorkAt())
+	expectOn(t, c, unbanCommand(), 0, "", "host-3")
+	playWith(c, c.Hosts[:2]...)
+	if out := expectOn(t, c, lossesCommand(), 0, "host-2", "--from", "3", "--to", "3"); strings.Contains(out, "host-3") {
+		t.Errorf("the losses are\n%s", out)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 	_ "time/tzdata" // --zone must work on a machine with no zone files
@@ -13,6 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/inspect/period"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // epochSpan is the value of a command's --from, --to, --month and --zone flags.
@@ -22,6 +24,8 @@ type epochSpan struct {
 	// Each end is an epoch, a time, or neither. find puts epochs to the times.
 	first, last  uint64
 	since, until time.Time
+	// added ends the text of dates, if addEpochUnderWay has added one.
+	added string
 }
 
 func spanFlags(cmd *cobra.Command) *epochSpan {
@@ -174,6 +178,24 @@ func (s *epochSpan) resolveSettled(ctx context.Context, source period.Source) (i
 		return false, fmt.Errorf("--from is epoch %d, which is after the last epoch, %d", s.first, s.last)
 	}
 	return isOpen, nil
+}
+
+// addEpochUnderWay follows resolveSettled for an incident: one that ends at a time of day has also struck the epoch whose work had begun by then.
+// Days and months stay as they are, so that those which touch share no epoch.
+func (s *epochSpan) addEpochUnderWay(ctx context.Context, c *client.Client) error {
+	if !strings.Contains(s.to, ":") {
+		return nil
+	}
+	found, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: s.last + 1})
+	switch e := found.GetEpoch(); {
+	case err != nil || e.GetWorkAt() == 0 || e.GetWorkAt() >= s.until.UnixMilli():
+		return err
+	case e.GetPhase() != pb.Phase_PHASE_SETTLED:
+		return fmt.Errorf("epoch %d was under way at %s, and is not settled yet", e.GetNumber(), s.until.Format(time.RFC3339))
+	}
+	s.last++
+	s.added = ", and the one that was under way then"
+	return nil
 }
 
 // progressPause is the least time before each report of progress.

@@ -34,6 +34,9 @@ type twin struct {
 	// paces, done and owed are of its usual epochs.
 	paces      []uint64
 	done, owed uint64
+	// missed counts those with no pace and no excuse.
+	missed  int
+	stopped bool
 	// These are the twin's, in the units of params.
 	pace, weight uint64
 	params       *pb.Params
@@ -41,19 +44,24 @@ type twin struct {
 	last *pb.Payout
 }
 
-// Incident returns what settled epochs first to last cost each host that lost anything, in order of key. It reads no later epoch,
-// so the answer never changes. It tells progress of each of those epochs.
-func Incident(ctx context.Context, c *client.Client, first, last uint64, progress func(epochs uint64)) ([]IncidentLoss, error) {
+// Incident returns what settled epochs first to last cost each host that lost anything, in order of key, and how many hosts had stopped before.
+// It reads no later epoch, so the answer never changes. It tells progress of each of those epochs.
+func Incident(ctx context.Context, c *client.Client, first, last uint64, progress func(epochs uint64)) (_ []IncidentLoss, stopped int, _ error) {
 	x := incident{first: first, twins: map[protocol.Key]*twin{}}
 	for number := first - min(first-1, UsualEpochs); number <= last; number++ {
 		found, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: number})
 		if err != nil {
-			return nil, err
+			return nil, 0, err
+		}
+		if number >= first {
+			if x.barred, err = barredFrom(ctx, c, found.GetEpoch()); err != nil {
+				return nil, 0, err
+			}
 		}
 		hosts := map[protocol.Key]*pb.HostRecord{}
 		for host, err := range c.Hosts(ctx, number) {
 			if err != nil {
-				return nil, err
+				return nil, 0, err
 			}
 			hosts[protocol.Key(host.GetKey())] = host
 		}
@@ -62,7 +70,12 @@ func Incident(ctx context.Context, c *client.Client, first, last uint64, progres
 			progress(1)
 		}
 	}
-	return x.losses(), nil
+	for _, t := range x.twins {
+		if t.stopped {
+			stopped++
+		}
+	}
+	return x.losses(), stopped, nil
 }
 
 type incident struct {
@@ -70,6 +83,8 @@ type incident struct {
 	twins map[protocol.Key]*twin
 	// epoch is the last that was added.
 	epoch *pb.Epoch
+	// barred has the hosts that a ban kept out of the epoch to be added, though its payouts may not say so.
+	barred map[protocol.Key]bool
 }
 
 func (x *incident) add(epoch *pb.Epoch, hosts map[protocol.Key]*pb.HostRecord) {
@@ -79,6 +94,7 @@ func (x *incident) add(epoch *pb.Epoch, hosts map[protocol.Key]*pb.HostRecord) {
 			x.twins[key] = &twin{IncidentLoss: IncidentLoss{Key: host.GetKey()}}
 		}
 	}
+	shown := x.showings(hosts)
 	for key, t := range x.twins {
 		host := hosts[key]
 		if host != nil && (t.params == nil || host.GetClass() != t.class) {
@@ -90,11 +106,11 @@ func (x *incident) add(epoch *pb.Epoch, hosts map[protocol.Key]*pb.HostRecord) {
 			continue
 		}
 		e := protocol.InClass(epoch, t.class)
-		t.convert(e.GetParams(), host)
+		t.convert(e.GetParams(), host, shown[t.class])
 		if epoch.GetNumber() < x.first {
 			t.observe(host)
 		} else {
-			t.play(e, host)
+			t.play(e, host, x.barred[key])
 		}
 		if p := t.last; p.GetLeft() || p.GetBanned() || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
 			t.end()
@@ -113,33 +129,29 @@ func (t *twin) begin(host *pb.HostRecord, founded bool) {
 // end is for a host whose weight has ended for reasons of its own.
 func (t *twin) end() { *t = twin{IncidentLoss: t.IncidentLoss, class: t.class} }
 
-// convert follows a change of the puzzle, as the rules did with the real weight.
-func (t *twin) convert(now *pb.Params, host *pb.HostRecord) {
-	was, seated := t.params, host.GetSeat().GetWeight()
-	t.params = now
-	if was == nil || protocol.SameUnits(was, now) {
-		return
-	}
-	scale := func(n uint64) uint64 { return protocol.MulDiv(n, host.GetPayout().GetWeight(), max(seated, 1)) }
-	t.pace, t.weight = scale(t.pace), scale(t.weight)
-	for i, pace := range t.paces {
-		t.paces[i] = scale(pace)
-	}
-}
-
-// observe takes an epoch before the incident. The usual pace is the median, so one bad epoch does not lower it, and a host that had stopped has none.
+// observe takes an epoch before the incident. The usual pace is the median of those with a claim, so one bad epoch does not lower it.
+// A host that was excused in all has its kept weight for a pace. One that has missed most, and the last too, had stopped, and has none.
 func (t *twin) observe(host *pb.HostRecord) {
 	p := host.GetPayout()
 	t.weight = nextPaidWeight(p)
-	if p.GetExcused() && p.GetPace() == 0 {
-		return
-	}
-	t.paces = append(t.paces, p.GetPace())
-	t.pace = slices.Sorted(slices.Values(t.paces))[len(t.paces)/2]
-	if p.GetPace() > 0 {
+	switch {
+	case p.GetPace() > 0:
+		t.paces = append(t.paces, p.GetPace())
 		t.done += p.GetSlotsDone()
 		t.owed += p.GetSlotsOwed()
+	case p.GetExcused():
+		if len(t.paces)+t.missed == 0 {
+			t.pace = t.weight
+		}
+		return
+	default:
+		t.missed++
 	}
+	if t.stopped = p.GetPace() == 0 && t.missed > len(t.paces); t.stopped {
+		t.pace = 0
+		return
+	}
+	t.pace = slices.Sorted(slices.Values(t.paces))[len(t.paces)/2]
 }
 
 // nextPaidWeight returns the weight by which the next epoch pays a host. An excuse keeps it whole.
@@ -151,13 +163,13 @@ func nextPaidWeight(p *pb.Payout) uint64 {
 }
 
 // play takes an epoch of the incident. The host is nil if its weight has faded away.
-func (t *twin) play(e *pb.Epoch, host *pb.HostRecord) {
+func (t *twin) play(e *pb.Epoch, host *pb.HostRecord, isBarred bool) {
 	p := host.GetPayout()
 	if p.GetExcused() && p.GetPace() == 0 {
 		return
 	}
 	pace, weight := max(t.pace, p.GetPace()), max(t.weight, protocol.PaidWeight(p))
-	ownDoing := p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || host.GetClaim().GetRuledFalse() || host.GetClaim() == nil && (p.GetLeft() || p.GetBanned())
+	ownDoing := p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || host.GetClaim().GetRuledFalse() || host.GetClaim() == nil && (p.GetLeft() || p.GetBanned() || isBarred)
 	if ownDoing {
 		pace = p.GetPace()
 	}

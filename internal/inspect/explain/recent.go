@@ -111,7 +111,7 @@ func (r *Recent) add(epoch *pb.Epoch, host *pb.HostRecord) {
 // remedies says what a host's owner can do about a cause. The others need nothing, or are the market's doing.
 var remedies = map[string]string{
 	causeOffence:   "An honest host does that only on faulty hardware or with a faulty runner: run `assay host test`.",
-	causeNoClaim:   "The log says whether it was stopped, cut off or short of funds. Announce maintenance with `assay host pause`.",
+	causeNoClaim:   "The log says whether it was stopped, cut off, banned or short of funds. Announce maintenance with `assay host pause`.",
 	causeUnopened:  "Stop the host only once it logs `a restart is safe`, and check its link.",
 	causeUnchecked: "If it happens again, tell the market's operator.",
 	causeVotes:     "Keep it running until it logs `a restart is safe`. `assay host test` says whether its cores can do the checks.",
