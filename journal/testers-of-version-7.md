@@ -100,6 +100,23 @@ Three runs with six keepers and 75 faults lost nothing in 105 epochs, 345 bans, 
 
 The first two came from one field that nobody signed, and the test of every false field had missed them. Six runs with 1,056 faults and three wrong checkers changed no verdict in 30,927 reads, burnt no honest bond and refused all 154 fakes. Four of them had short scores or missed votes in early epochs, at a load of up to 330; trials are the likely cause, and no idle control was run. It had no lying keeper, no checker that passes everything, and no lost disk. By reading, a validator that is misled in a second committee may keep its faulty engine.
 
+## The month's tools, liars and checkers, at e50910a20
+
+Two more models tested these on real processes. Each find was repeated, and passed with its trigger left out.
+
+| find | cause | what became of it |
+| --- | --- | --- |
+| One faulty keeper took a fifth of an epoch's pay from 4 of 18 hosts. | It invented a finding with the right output. A host refuted it, and dropped the duty. No ballot was refused, so nothing led it to another keeper. The test of an invented finding had only tried a wrong output. | Fixed: a refuted duty is asked for again. Two keepers' word for every finding was the other way. It would add a call for nearly every host on a bad day, where this costs nothing until a keeper lies. |
+| `losses` gave nothing to a host whose long lease had just ended, or that an earlier outage had hit. Its neighbour got 23,436. | Excused epochs gave no pace, and the median counted zeros. | Fixed: 23,452. A host that missed most of the five epochs before, and the last, still counts as stopped, since the record cannot tell it from one that has. The command says how many did. |
+| `losses` by an incident's times gave 11,954 for 23,436. | Times chose the epochs that had settled by then, which is right for books. | Fixed: a time of day takes in the epoch under way. Days and months do not, or a daily run would pay an epoch twice. |
+| `losses` paid for an epoch under a brief ban. | A payout marks only a ban that outlasts the settlement. | Fixed from the feed's notices. `host status` still says only that there was no claim, and its advice now names a ban among the causes. |
+| `losses` gave 13,322 to hosts that lost nothing, across a new puzzle after an outage. | It scaled paces by the rules' factor for weights, which the outage had raised. | Fixed: a host's first pace on the new puzzle is its usual one. So a low score in that very epoch is not made good. |
+| `host status` called earnings payable with no address. | It did not ask whether the network pays by address. | Fixed. |
+| In shadow, a notice gave prices that were not in force, and going live gave none. | Notices read the ordered settings. | Fixed. |
+| After going live, `host status` blames load for a weight that the old system had overstated, and calls the wait for an imported host a lease. | Seen once. | Left: the amounts are right, and only the wording misleads. |
+
+We found one more by reading. One keeper's false stamp could make `follow --from now` skip an epoch that settled while it waited. A fix for a wrong clock had taken away the second witness. Two keepers now give the stamp.
+
 ## Tests that changed
 
 Those testers also read the changes to existing tests, from the diffs. The case `ordinary_sheet_is_refused_as_a_split_number` fails by design, and `TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal` replaces it. The cases that ran the payout script have tests that run the command. The table's last part says which of their verdicts of "looser" still hold.
@@ -189,3 +206,7 @@ Another model read 69e14467 to cb183df5.
 | No payout test adopted a host between the file and the debit any more. | A gap. | One does again. |
 
 It also tried the verifier's own pairing against the library's on 220 random signatures and 30 edge cases, agreed that [a plain look-up cannot be mended](one-keepers-word.md), and compared seven of the [replaced cases](replaced-cases.md) with their successors.
+
+### A fault that did not strike
+
+`TestOneFaultyBuildBreaksNoPromiseAndNoPayout` failed once with every promise kept: the false acknowledger had acknowledged nothing, where it lies 85 to 101 times in a usual run. Our first guess, a stall during the work, did not repeat it, since hosts post at its start. A stall of 2 s at the challenge did: all of that keeper's hosts rightly left it. So the test's set-up was at fault. The two faults that wait for a post are now played up to three times until they strike. Every play is judged in full, and the test still fails if none strikes.
