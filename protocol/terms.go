@@ -30,7 +30,7 @@ func SameTerms(a, b *pb.Epoch) bool {
 }
 
 // FitOneRevision reports whether a summary can become a later one with no new revision. Only deadlines creep forward without one.
-// Hosts accuse a keeper whose answers do not, so the ledger must keep to this.
+// Hosts of version 6 accuse a keeper whose answers do not, so the ledger must keep to this.
 func FitOneRevision(was, later *pb.Epoch) bool {
 	return SameTerms(was, later) && (was.GetSeal() == nil) == (later.GetSeal() == nil) && was.GetInheritedVotes() == later.GetInheritedVotes() &&
 		was.GetMidpoint() <= later.GetMidpoint() && was.GetDeadline() <= later.GetDeadline()

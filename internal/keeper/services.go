@@ -75,7 +75,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 			Recovery: func() *pb.Recovery { return k.core.View().Recovery() },
 		},
 		Identity: k.identity, Keys: k.config.Keys, Shares: k.shares,
-		Health: k.health, Latest: k.latest, StartID: k.startID, VouchForDisk: k.replica.Vouch, PostOrder: k.intake.PostOrder,
+		Health: k.health, StartID: k.startID, VouchForDisk: k.replica.Vouch, PostOrder: k.intake.PostOrder,
 		AwaitCertified: k.members.AwaitCertified,
 	}}
 	k.uplink = uplink.New(uplink.Config{

@@ -15,12 +15,6 @@ import (
 	"kestrelgrid.example/assay/protocol/address"
 )
 
-// Earnings returns the earnings that can be paid now, in order of key. An amount may be 0.
-func Earnings(ctx context.Context, c *client.Client) ([]csvfile.Amount, error) {
-	accounts, err := Earners(ctx, c)
-	return earningsOf(accounts), err
-}
-
 func earningsOf(accounts []*pb.Account) (rows []csvfile.Amount) {
 	for _, a := range accounts {
 		rows = append(rows, csvfile.Amount{Name: a.GetName(), Key: a.GetKey(), Amount: protocol.Payable(a), Earnings: true})
@@ -28,7 +22,7 @@ func earningsOf(accounts []*pb.Account) (rows []csvfile.Amount) {
 	return rows
 }
 
-// PayableEarnings is Earnings, but also says what must wait.
+// PayableEarnings returns the earnings that can be paid now, in order of key, and says what must wait.
 func PayableEarnings(ctx context.Context, c *client.Client, least uint64) (Payable, error) {
 	accounts, err := Earners(ctx, c)
 	p := payableOf(earningsOf(accounts), least)

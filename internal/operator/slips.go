@@ -126,29 +126,20 @@ func payOfAnEpoch(open *pb.Epoch, hosts []*pb.Account) (pay float64) {
 
 // findLine returns a recent credit or debit that moved at least an amount, or nil.
 func (o Operator) findLine(ctx context.Context, host []byte, kind pb.LineKind, amount uint64, open *pb.Epoch) (*pb.Line, error) {
-	search := func(transfersOnly bool) (*pb.Line, error) {
-		ask := &pb.ListStatementRequest{
-			Host: hex.EncodeToString(host), FirstEpoch: open.GetNumber() - min(open.GetNumber(), protocol.UndoEpochs),
-			OldestFirst: true, PageSize: math.MaxUint32, TransfersOnly: transfersOnly,
+	ask := &pb.ListStatementRequest{
+		Host: hex.EncodeToString(host), FirstEpoch: open.GetNumber() - min(open.GetNumber(), protocol.UndoEpochs),
+		OldestFirst: true, PageSize: math.MaxUint32, TransfersOnly: true,
+	}
+	for line, err := range client.StatementPages(ctx, ask, o.Client.ListStatement) {
+		if err != nil {
+			return nil, fmt.Errorf("cannot read the statement of key %x to check for a slip; --force skips that, "+
+				"and so does --earnings or --deposit on a debit: %w", host, err)
 		}
-		for line, err := range client.StatementPages(ctx, ask, o.Client.ListStatement) {
-			if err != nil || line.GetKind() == kind && uint64(max(line.GetAmount(), -line.GetAmount())) >= amount {
-				return line, err
-			}
+		if line.GetKind() == kind && uint64(max(line.GetAmount(), -line.GetAmount())) >= amount {
+			return line, nil
 		}
-		return nil, nil
 	}
-	// Under rules 5 some keepers may ignore transfers_only, and so disagree with the others. It is then the second choice.
-	allKnowIt := protocol.RulesOf(open) >= protocol.Version6
-	line, err := search(allKnowIt)
-	if !allKnowIt && client.Retryable(err) {
-		line, err = search(true)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot read the statement of key %x to check for a slip; --force skips that, "+
-			"and so does --earnings or --deposit on a debit: %w", host, err)
-	}
-	return line, nil
+	return nil, nil
 }
 
 // eachTransfer returns the first error of check. A key that has no account is left for the keepers to judge.

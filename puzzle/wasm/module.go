@@ -144,9 +144,6 @@ func recoverInto(err *error) {
 // Without it units give the same outputs, and take many times as long.
 func (m *Module) Uncompiled() error { return m.uncompiled }
 
-// MostSteps returns the limit on a unit's steps.
-func (m *Module) MostSteps() uint64 { return m.mostSteps }
-
 // IsLong reports whether a file is a module that has [MaxLongSteps].
 func IsLong(binary []byte) bool {
 	parsed, err := parse(binary)

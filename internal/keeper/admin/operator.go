@@ -10,7 +10,6 @@ import (
 
 	"kestrelgrid.example/assay/beacon"
 	"kestrelgrid.example/assay/internal/keeper/health"
-	"kestrelgrid.example/assay/internal/keeper/latest"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/setup"
@@ -26,7 +25,6 @@ type Service struct {
 	Keys     keys.Folder
 	Shares   *members.Shares
 	Health   *health.Monitor
-	Latest   *latest.Record
 	// StartID names this start of the keeper.
 	StartID []byte
 	// VouchForDisk lets the replica trust its disk.
