@@ -16,7 +16,7 @@ Earnings are not in lines, so the two ends come from checkpoints. An export begi
 
 **An epoch belongs to the month of its settlement.** Cutting at midnight, by each line's stamp, would need the earnings in the middle of an epoch, which only a replay of its orders gives. The cost is that an order of a month's last minutes counts in the next. `statement` and `orders` cut in the same place, so that all three agree.
 
-**A refounding** carries over the orders of an epoch that never settled, so the old network's last checkpoint is not the new one's genesis. `--from-backup` treats the rest of the log as one more epoch. Entries that only a `--survivor` has are not read.
+**A refounding** carries over the orders of an epoch that never settled, so the old network's last checkpoint is not the new one's genesis. `--from-backup` treats the rest of the log as one more epoch. At first it did not read entries that only a `--survivor` has, so a tester found credits in neither network's books. It now takes the same flags as `init`. Storing those entries in the backup would need no flag, but they may never have been committed, and another survivor may overrule them.
 
 **Wrong guesses.** The guard against formulas in CSV put a quote before negative sums, which are `json.Number` and so strings. And the rig that ages a keeper still wrote Raft's snapshots, so its keeper no longer started.
 

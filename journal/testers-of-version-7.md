@@ -113,6 +113,7 @@ Two more models tested these on real processes. Each find was repeated, and pass
 | `losses` gave 13,322 to hosts that lost nothing, across a new puzzle after an outage. | It scaled paces by the rules' factor for weights, which the outage had raised. | Fixed: a host's first pace on the new puzzle is its usual one. So a low score in that very epoch is not made good. |
 | `host status` called earnings payable with no address. | It did not ask whether the network pays by address. | Fixed. |
 | In shadow, a notice gave prices that were not in force, and going live gave none. | Notices read the ordered settings. | Fixed. |
+| After a refounding with `--survivor`, credits in flight were in neither network's books, in 5 of 9 runs. | `books --from-backup` did not read survivors. | Fixed: it [takes them](month.md), and reminds of that if it is given none. |
 | After going live, `host status` blames load for a weight that the old system had overstated, and calls the wait for an imported host a lease. | Seen once. | Left: the amounts are right, and only the wording misleads. |
 
 We found one more by reading. One keeper's false stamp could make `follow --from now` skip an epoch that settled while it waited. A fix for a wrong clock had taken away the second witness. Two keepers now give the stamp.

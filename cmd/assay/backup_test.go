@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/inspect/period"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keeper/statements"
@@ -190,7 +191,11 @@ func TestASurvivorBringsTheOrdersThatASingleCopyLacks(t *testing.T) {
 	expectOn(t, c, debitCommand(), 0, "1 debited now", "--id", "payout", "--earnings", "host-0", "7")
 	c.Seal(c.Hosts...)
 	c.Stop(1)
+	isDebited := func(a period.Account) bool { return a.Debits == "-7" }
 	for orders, flags := range [][]string{nil, {"--survivor", data}} {
+		if old := accountBooks(t, c, append(flags, "--from-backup", folder)...); slices.ContainsFunc(old, isDebited) != (orders > 0) {
+			t.Errorf("with %v the old books are %+v", flags, old)
+		}
 		layout := setup.Layout(t.TempDir())
 		said, err := outputOf(initCommand(), append(flags, "--dir", string(layout), "--force", "--from-backup", folder, "--deal", "127.0.0.1:7410")...)
 		noError(t, err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -36,10 +37,15 @@ That covers settled epochs only, and the founding funds are opening figures.`,
 		Args:    cobra.NoArgs,
 	}
 	network, format, span := networkFlag(cmd), listFlags(cmd), spanFlags(cmd)
-	ended := cmd.Flags().String("from-backup", "", "show each account of a network that has ended, from the backup at this `place`")
+	var ended remains
+	cmd.Flags().StringVar(&ended.backup, "from-backup", "", "show each account of a network that has ended, from the backup at this `place`")
+	ended.addSurvivorFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if *ended != "" {
-			return printBackupsAccounts(cmd, *ended, span, format)
+		if ended.backup != "" {
+			return printBackupsAccounts(cmd, ended, span, format)
+		}
+		if len(ended.survivors) > 0 {
+			return errors.New("--survivor goes with --from-backup")
 		}
 		c, err := network.connect()
 		if err != nil {

@@ -13,12 +13,18 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-func printBackupsAccounts(cmd *cobra.Command, place string, span *epochSpan, format listFormat) error {
-	b, err := backup.Open(place)
+func printBackupsAccounts(cmd *cobra.Command, ended remains, span *epochSpan, format listFormat) error {
+	b, err := backup.Open(ended.backup)
 	if err != nil {
 		return err
 	}
 	defer b.Close()
+	if err := ended.salvage(cmd.Context(), b); err != nil {
+		return badIfDamaged(err)
+	}
+	if len(ended.survivors) == 0 {
+		cmd.PrintErrln("This reads the backup alone. If the next network was founded with --survivor, give the same here, or its last orders may be missing.")
+	}
 	source, err := period.OfBackup(cmd.Context(), b, b.Epoch)
 	if err != nil {
 		return badIfDamaged(err)

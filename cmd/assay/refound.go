@@ -31,6 +31,13 @@ type remains struct {
 	receipts, confirmed []string
 }
 
+func (r *remains) addSurvivorFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringArrayVar(&r.survivors, "survivor", nil, "with --from-backup, first add to the backup what this data `folder` of an old keeper has; may be repeated")
+	flags.StringVar(&r.bucket, "bucket", "", "with --survivor, the `URL` of the bucket that has the old keepers' old epochs")
+	flags.Uint64Var(&r.lastEntry, "last-entry", 0, "with --survivor, replay the entries that init calls doubtful up to this `index`")
+}
+
 func (r *remains) addEvidenceFlags(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&r.receipts, "receipts", nil, "refuse a backup that lacks a debit whose receipt is at this `path`, which may be a folder; may be repeated")
 	cmd.Flags().StringArrayVar(&r.confirmed, "confirmed", nil, "refuse a backup that lacks the order with this `ID`, such as the last deposit; may be repeated")
@@ -69,19 +76,27 @@ func (r remains) replay(ctx context.Context) (name string, books backup.Books, _
 		return "", books, err
 	}
 	defer b.Close()
-	if b.KeepersBucket, err = openBucket(ctx, "bucket", r.bucket); err != nil {
+	if err := r.salvage(ctx, b); err != nil {
 		return "", books, err
+	}
+	books, err = b.Books(ctx)
+	return b.Network.GetName(), books, err
+}
+
+// salvage adds to a backup what the survivors have.
+func (r remains) salvage(ctx context.Context, b *backup.Backup) (err error) {
+	if b.KeepersBucket, err = openBucket(ctx, "bucket", r.bucket); err != nil {
+		return err
 	}
 	for _, data := range r.survivors {
 		if err := b.Salvage(ctx, data, keeper.DefaultKeepOpenings); err != nil {
-			return "", books, fmt.Errorf("--survivor %s: %w", data, err)
+			return fmt.Errorf("--survivor %s: %w", data, err)
 		}
 	}
 	if r.lastEntry > 0 {
 		b.EndTailAt(r.lastEntry)
 	}
-	books, err = b.Books(ctx)
-	return b.Network.GetName(), books, err
+	return nil
 }
 
 // succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
