@@ -1,5 +1,7 @@
 # No money leaves before the backup has it
 
+> **Later:** [Only an order lists a backup](listed-backups.md), and two feeders' words release a payment.
+
 ## The problem
 
 A backup held settled epochs, and every payout is made in an open one. So money left before its debit was backed up, and a

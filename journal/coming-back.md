@@ -1,5 +1,7 @@
 # A keeper that comes back at the peak
 
+> **Later:** This is about Raft, which [signed votes](signed-votes.md) have replaced.
+
 **Decision.** A leader sends a returning keeper whole entries for the time that it was away, and for a second more. Keepers share out samples only among those that have caught up. Between sites, the operator raises Linux's send buffer.
 
 ## The problem

@@ -1,10 +1,8 @@
 # Committee size and the odds
 
-> **Later:** Under rules 2 a padder that leaves its unlucky claims unopened burns no bond. It [still earns far less](economics.md#choosing-the-amounts) than an honest host, and the odds stand.
->
-> **Later:** Under rules 3 cover accepts a claim, and a quorum does not. `assay odds` now gives [the odds of cover](cover-odds.md).
+**Decision.** A committee has 128 slots and a quorum of 86, and a second one 512. The size is not what stops a large attacker: no quorum passes a claim until [all its samples are covered](cover.md), and only keepers' rulings make one false.
 
-**Decision.** 128 slots with a quorum of 86, then 512 with a quorum of 342 for undecided claims. The size is not what stops a large attacker: the keepers' veto does. Every figure here is computed, by `assay odds`, and not sampled.
+The sizes were chosen under rules 2, in which a quorum decided and keepers had [a veto](veto.md), and the figures below are for those rules. They were computed, not sampled. `assay odds` now gives [the odds of cover](cover-odds.md) first. A padder that leaves its unlucky claims unopened burns no bond, and [still earns far less](economics.md#choosing-the-amounts) than an honest host.
 
 ## The problem
 

@@ -1,8 +1,6 @@
 # Cover in place of repeated checks
 
-> **Later:** One keeper's word now covers only [its stripe](keepers-check-each-other.md) of the samples.
-
-**Decision.** Each slot checks 9 samples, and a sample needs 7 of its 9 slots or a keeper. A vote is one slot's 8-byte tag. A claim is accepted when all 128 samples are covered.
+**Decision.** Each slot checks 9 of a claim's 128 samples, and proves it with an 8-byte tag. A sample is covered by 7 of its 9 slots, by a [second committee](cover-odds.md), or by keepers: the one whose [stripe](keepers-check-each-other.md) it is in, or any two. Keepers always run [two of the samples](bonded-by-votes.md). A claim is accepted when all are covered.
 
 ## The problem
 

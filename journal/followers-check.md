@@ -1,5 +1,7 @@
 # Followers check what they are told
 
+> **Later:** This is about Raft, which [signed votes](signed-votes.md) have replaced. These checks did not stop one faulty keeper from forking the record.
+
 **Problem.** Raft trusts its peers. Five tests in virtual time, each with one faulty keeper of five, showed what that cost:
 
 | who | act | harm |

@@ -1,5 +1,7 @@
 # Health means progress
 
+> **Later:** The figures are of Raft, which [signed votes](signed-votes.md) have replaced. Whether a keeper lags no longer decides [which time counts as served](service-clock.md).
+
 ## The problem
 
 One follower's standard error was a full pipe. Its apply loop blocked on a log line, `/readyz` said 200, and its hosts

@@ -1,5 +1,7 @@
 # The speed of the log
 
+> **Later:** This is about Raft, which [signed votes](signed-votes.md) have replaced.
+
 ## The problem
 
 An epoch of 100,000 hosts logs about 250 MB within 2 to 3 s, in entries of up to 256 KB from all five keepers. Keepers

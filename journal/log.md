@@ -1,5 +1,7 @@
 # The choice of log
 
+> **Later:** This is about Raft, which [signed votes](signed-votes.md) have replaced. It now only runs a stored network until [the handover](handover.md).
+
 > **Later:** Large proposals no longer pass through the leader's link. See [the speed of the log](log-speed.md).
 
 > **Later:** Followers now [check what their leader tells them](followers-check.md).

@@ -1,5 +1,7 @@
 # The closing post among 100,000 hosts
 
+> **Later:** Under rules 7 a host's last raises are [closing notes](closing-notes.md), and wait in no queue for the log.
+
 **Decision.** A host leaves a margin before the seal only for the queue on the way to a keeper, and for a wait of over a second at the keeper. Keepers say when they had a claim, so the host knows which is which. Relays hold no claim back.
 
 ## The problem

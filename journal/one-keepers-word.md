@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two known issues said that one faulty keeper can make a reader believe something false: a caller of the plain API, and the explorer while there is no quorum. Issue 61 allows such an entry only if no fix is possible.
+Two known issues said that one faulty keeper can make a reader believe something false: a caller of the plain API, and the explorer while there is no quorum. We wanted to keep such an entry only if no fix is possible.
 
 ## The explorer: fixed while two keepers answer
 

@@ -1,13 +1,10 @@
 # Proofs beside the log
 
-> **Later:** A second keeper now [checks each proof, and signs for it](keepers-check-each-other.md).
+**Decision.** The log holds only the SHA-256 of an opening's proof. The proof goes straight to a majority of keepers, in batches, and is durable there before its opening is proposed. Otherwise a claim could pass while its proof is on one disk. A second keeper [checks it, and signs for it](keepers-check-each-other.md). The code is `internal/storage/proofs`.
 
-**Problem.** A proof is 4 to 40 KB, and only the keeper that takes it and a later audit read it. In the log it
-goes to all five keepers through the leader. At 90,000 hosts the leader wrote 4.8 GB for 1.3 GB of openings, and 50,000 hosts
+**Problem.** A proof is 4 to 40 KB, and only the keepers that check it and a later audit read it. In the log it
+went to all five keepers through the leader. At 90,000 hosts the leader wrote 4.8 GB for 1.3 GB of openings, and 50,000 hosts
 on links of 1 Gbit/s took 64 s ([scale](scale.md)). An [earlier trial](#the-first-trial-at-4000-hosts) had found a tie, on loopback and at 4,000 hosts.
-
-Now the log holds a proof's SHA-256, and the proof is durable on a majority before its opening is proposed. Otherwise a claim
-could pass while its proof is on one disk. `internal/storage/proofs` does this.
 
 ## Saving
 

@@ -1,5 +1,7 @@
 # Old and empty disks
 
+> **Later:** This is about Raft, which [signed votes](signed-votes.md) have replaced. The new engine keeps the idea: a restarted keeper is *unsure* until it has rejoined.
+
 ## The problem
 
 Raft assumes that a keeper remembers its votes and acknowledgements. One restored from a backup does not, and

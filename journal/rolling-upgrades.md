@@ -1,6 +1,8 @@
 # Rolling upgrades
 
-**The problem.** Every upgrade so far stopped all keepers together. We tried a new release on one keeper of five: it never became ready, and the old program then refused its folder.
+**Decision.** A release runs the rules in force, which may be older than its own, so keepers upgrade one at a time and can go back. The rules rise at a settlement, on the operator's order, once enough keepers say that they know them.
+
+**The problem.** Up to version 5, every upgrade stopped all keepers together. We tried a new release on one keeper of five: it never became ready, and the old program then refused its folder.
 Five organisations had to act in the same minute, with no way back. Each version also cost a frozen copy of the ledger, which for rules 4 is 4,000 lines.
 
 ## The design

@@ -1,6 +1,8 @@
 # The seed
 
-> **Later:** Keepers now also sign [heads of the tree of facts](proofs.md#who-signs-a-head) with their shares, on request, so they sign more often than this page assumes.
+**Decision.** The seed is the keepers' threshold BLS signature of the sealed snapshot, from any majority, made with gnark-crypto. The same key signs the challenge and what [proofs](proofs.md#who-signs-a-head) rest on. It outlasts every change of keepers, which deal it out again in one round, [on the record](logged-deals.md).
+
+## The problem
 
 The seed picks every sample and every committee. Whoever knows it before the seal, or can choose between two seeds, can try keys until a committee is captured. So it must not exist until a majority of keepers has applied the seal, it must have one possible value, and anyone must be able to check it years later.
 
@@ -26,10 +28,10 @@ The path from seal to seed is one partial signature on each keeper, a message, a
 | CIRCL 1.6.5, G2 | 1.19 ms | no threshold API | | 2.76 ms | over 3.9 ms |
 | **gnark-crypto 0.22.0, G1** | **0.18 ms** | | **1.48 ms** | **1.20 ms** | **1.7 ms** |
 
-- **Checking once matters more than the library.** Kyber's `tbls.Recover` verifies every partial. Keepers do not lie, so we interpolate first and verify the result. Only if that fails are partials checked one by one, which takes 4.5 ms with one bad partial among four.
+- **Checking once matters more than the library.** Kyber's `tbls.Recover` verifies every partial. A bad partial is rare, so we interpolate first and verify the result. Only if that fails are partials checked one by one, which takes 4.5 ms with one bad partial among four.
 - **A wrong guess.** We took signatures in G1 to be quicker all round. They sign faster, but in both libraries that we timed both ways, G2 signatures verify faster, with the decoding of the key counted. We did not time gnark-crypto in G2. G1 stays for its 48-byte signatures, in a standard ciphersuite that `@noble/curves` verifies.
 - **Upkeep decided as much as speed.** The whole spread is 4 ms. Kyber's curve comes from `kilic/bls12-381`, last released in January 2021. gnark-crypto is current and its BLS12-381 code has been audited. Version 0.23 needs Go 1.27, so we are on 0.22.
-- **What we gave up.** gnark-crypto does not promise constant time; CIRCL aims to. A keeper signs a few messages an epoch, none on request, so there is little to time from outside. Do not share a keeper's cores with untrusted code. We also own the interpolation, about 20 lines.
+- **What we gave up.** gnark-crypto does not promise constant time; CIRCL aims to. A keeper then signed a few messages an epoch, so there was little to time from outside. It now also signs for proofs, on request. Do not share a keeper's cores with untrusted code. We also own the interpolation, about 20 lines.
 
 ## Key generation and resharing
 
@@ -37,7 +39,7 @@ We need three things: a keeper may restart between steps, a keeper that is gone 
 
 We read Kyber's `share/dkg` and did not use it, so there is no timing for it. It is built for lying participants, with three phases: deals, complaints and justifications. The dealer's polynomial is an unexported field with no way to save it, so a restart between phases loses it. A missing dealer draws complaints, so replacing a dead keeper, our main case, always takes all three phases.
 
-Keepers here may fail but do not lie, and a ceremony can simply be held again. That allows one round of Feldman deals, with HPKE and Ed25519 from the standard library:
+We then took keepers to fail but not to lie, and a ceremony can simply be held again. That allowed one round of Feldman deals, with HPKE and Ed25519 from the standard library:
 
 - **No state.** A dealer's piece for itself is encrypted into its deal like any other. So the polynomial is forgotten at once, and finishing needs only the identity and the public deals.
 - **A dead keeper is not needed.** Any old majority reshares, and the group key stays, so old seeds verify. A test replaces all five keepers in turn, each absent from its own resharing.
@@ -48,7 +50,7 @@ For five keepers a deal is 841 bytes for a new key and 777 in a resharing. Finis
 
 ## Limits
 
-- A dealer that encrypts a bad piece stops the ceremony for that keeper. The error names the dealer, but there is no complaint that others can verify.
+- A dealer that encrypts a bad piece stops a founding for that keeper, and the error names it. In a resharing, [escrows](logged-deals.md) now give the keeper its piece all the same.
 - The last dealer of a new key sees the others' commitments and can retry until it likes some bits of the public key. It learns nothing that lets it sign.
 - Resharing cannot revoke. A majority of one old generation's shares signs for ever, and an identity with the deals made to it is as good as a share. Old shares must be destroyed, and so must a retired keeper's identity.
 - If a majority of the current shares is lost, the key is lost.

@@ -1,5 +1,7 @@
 # The record commits by two rounds of signed votes
 
+**Decision.** Keepers order the log by two rounds of signed votes, in an engine of our own that has no clock, goroutine or I/O. Four of [six keepers](six-keepers.md) are a quorum, and the record does not fork with one liar and one old disk among them. It replaced [Raft](log.md), which now only runs a stored network until [the handover](handover.md).
+
 ## The problem
 
 One faulty keeper could fork the record (bug 113), and four rounds of patches had not ended that. Raft believes what a keeper says of

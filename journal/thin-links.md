@@ -1,5 +1,7 @@
 # Thin links between keepers
 
+> **Later:** The log here is Raft. Under signed votes, [large batches wait for their holders](large-batches-wait-for-holders.md).
+
 **Decision.** A keeper is passed over only if another would be quicker. Over thin links, openings wait before their proofs are sent, and one that is logged meanwhile is never sent.
 The log repeats nothing that is only slow, and gets fuller entries when it is behind. [The cure](#the-cure) is last on this page, after two tries that failed.
 

@@ -1,6 +1,6 @@
 # Pay and weight in two formulas
 
-**Decision.** Each epoch is paid in full when it settles: four fifths for the work, and a fifth for checking with a weight that the work backs. Weight always moves a fifth of the way to the pace. The fee of 16,000 and the minimum score of 65,536 stay.
+**Decision.** Each epoch is paid in full when it settles: four fifths for the work, and a fifth for checking with a weight that the work backs. Weight moves a fifth of the way to the pace. By default the fee is 16,000 and the minimum score 65,536. A [pool](reward-pool.md) can lower the rate, and weight that a [lease](leases.md) has excused counts for pay.
 
     next_weight = (4 * weight + pace) / 5
     reward      = rate * (4 * pace + min(weight, pace) * slots_done / slots_owed) / 5

@@ -1,5 +1,7 @@
 # A cut-off leader, frozen relays, and the size of the client
 
+> **Later:** [One scheduler](one-scheduler.md) replaced the hedge and the standbys.
+
 **Decision.** A sign of life is always a ping, a copy that is asked to come again in a moment does so, and a silent handshake has 4 s. The hedge and the standbys stay apart.
 
 ## A leader that is cut off

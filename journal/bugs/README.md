@@ -1,7 +1,7 @@
 # Bugs
 
 Each has who found it, how it showed, its cause, the fix, its test and its cost. Numbers are those of the lists that independent tests made
-at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry apart. Those with no number were found later. [The README](../../README.md#known-issues) has the open ones.
+at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry apart. Those with no number were found later. [The known issues](../../docs/known-issues.md) are the open ones.
 
 | bug | page |
 | --- | --- |
@@ -119,7 +119,6 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 42e | [The verifiers differed on a false ruling that did not count](42e-a-ruling-that-did-not-count.md) |
 | 42f | [The second verifier skipped files without a word](42f-files-that-were-skipped.md) |
 | 42g | [The table of trust understated what one keeper can do](42g-what-one-keeper-can-do.md) |
-| new | [One keeper could forge an order](one-keeper-forges-an-order.md) |
 | 42h | [Invalid WebAssembly was accepted](42h-invalid-modules.md) |
 | 43a | [A relay that forged briefs had the honest one blamed](43a-the-wrong-relay-was-blamed.md) |
 | 43b | [A relay could hold an export for ever, or cut it short with no error](43b-a-relay-held-an-export.md) |
@@ -151,18 +150,15 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 52 | [The explorer and `explain` said things that were not so](52-false-sentences.md) |
 | 53 | [Alerts flapped, never fired, or fired for good](53-alerts.md) |
 | 53b | [A restart cleared the alert for a score that funds limit](53b-restart-cleared-low-funds.md) |
-| 55a | [A claim that was sent again after a raise was refused](55a-claim-repeated-after-a-raise.md) |
 | 54a | [Commands exited 0 when their result was not written](54a-lost-output.md) |
 | 54b | [The release archive lacked the upgrade notes and the scenarios' modules](54b-release-archive.md) |
 | 54c | [Ctrl-C reported sound servers as down](54c-interrupt-calls-servers-down.md) |
 | 54d | [`init` wrote `ca.pem` private](54d-private-certificate.md) |
+| 55a | [A claim that was sent again after a raise was refused](55a-claim-repeated-after-a-raise.md) |
 | 55b | [The pages contradicted each other or the first design in 35 places](55b-pages-that-disagree.md) |
 | 55c | [A ballot that was sent again after the settlement got no receipt](55c-ballot-repeated-after-the-settlement.md) |
 | 56a | [Two tests of modules failed on a busy machine](56a-module-tests-timed-the-machine.md) |
 | 56b | [A test of an outage failed when the seed was late](56b-cut-before-the-seed.md) |
-|  | [One slow post cost a host a quarter of its pay](one-slow-post-cost-a-quarter.md) |
-|  | [A restart near the seal cost a far host a fifth of its pay](restart-skips-the-safe-post.md) |
-|  | [A common kind of improper vote hid a rare one, and failed CI by chance](a-common-violation-hid-a-rare-one.md) |
 | 57 | [Tests had been loosened, and the fault check missed whole kinds of fault](57-tests-that-were-loosened.md) |
 | 58a | [A crash left a hidden copy of a secret](58a-drafts-of-secrets.md) |
 | 58b | [A removed keeper that crashed could keep its old share](58b-a-share-half-destroyed.md) |
@@ -203,13 +199,35 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 77 | [A host misread what came before it](77-a-hosts-past.md) |
 | 77 | [The loser of two changes of keepers said that keepers were down](77-the-loser-of-two-changes.md) |
 | 78 | [`status --wait` failed twice after a fault; not reproduced](78-status-wait.md) |
+| 80 | [Keepers wrote under a bare mount point, and confirmed payments from there](80a-writes-under-a-mount-point.md) |
+| 80 | [A backup's ID came from its URL](80b-a-backups-id-came-from-its-url.md) |
+| 80 | [After `backups forget`, debits were confirmed with no backup](80c-a-forgotten-backup-left-none.md) |
+| 81, 89 | [Commands signed and believed what one keeper said](81-one-keepers-word.md) |
+| 81 | [One keeper's refusal was believed](81b-one-keepers-refusal.md) |
+| 82 | [A backup deleted its only copies](82a-a-backup-deleted-its-only-copies.md) |
+| 82 | [A refill wrote into another network's prefix](82e-a-refill-wrote-to-anothers-prefix.md) |
+| 83 | [A failed read was taken for "there is nothing"](83a-a-failed-read-was-taken-for-nothing.md) |
+| 83 | [A refounding undid orders, and carried out a refused one](83b-a-refounding-undid-orders.md) |
+| 83 | [A stale copy of the backup founded a network](83c-a-stale-copy-founded-a-network.md) |
+| 83 | [The last settled epoch had no export after a disaster](83d-the-last-epoch-had-no-export.md) |
+| 83 | [A pause and a repeated retirement did not wait for the backup](83e-a-pause-and-a-repeat-did-not-wait.md) |
+| 83 | [An unmount looked like an empty log](83f-an-unmount-looked-like-an-empty-log.md) |
+| 84 | [The documented payout debited hosts and never paid them](84-debited-and-never-paid.md) |
+| 85 | [A withdrawal was served twice, or never](85-withdrawal-served-twice.md) |
 | 86a | [After an upgrade in epoch 1, the feed doubled all funds](86a-the-feed-doubled-opening-funds.md) |
 | 86b | [An upgrade called a sound module broken](86b-an-upgrade-blamed-the-module.md) |
 | 86c | [Orders of an upgraded epoch had no sums](86c-upgraded-orders-had-no-sums.md) |
+| 87 | [A revocation was undone or forgotten, and a takeover ripened in an outage](87r-revocations-in-the-rules.md) |
+| 87, 92 | [Commands said that a stolen key was out, and it was not](87k-commands-left-a-stolen-key-working.md) |
+| 87, 91 | [An interrupted order undid a later key command](87t-an-interrupted-order-undid-a-key-command.md) |
 | 88a | [One message killed keepers or hosts](88a-small-messages-decoded-large.md) |
 | 88b | [Tiny proofs used up a keeper's open files](88b-proofs-used-up-open-files.md) |
 | 88c | [One keeper filled the others' disks](88c-one-keeper-filled-disks.md) |
 | 88x | [Refused orders used up sound keepers' rations](88x-refused-orders-used-up-rations.md) |
+| 88 | [An archive's rows were decoded with no bound](88r-rows-were-decoded-unbounded.md) |
+| 89 | [One keeper's refusal ended a call](89a-one-keepers-refusal-ended-a-call.md) |
+| 89 | [One keeper's false news kept its hosts unpaid](89b-false-news-kept-hosts-unpaid.md) |
+| 89c | [A bad dealer left a sound keeper no share](89c-a-bad-dealer-among-four.md) |
 | 90a | [A vouched majority could not pass on an old snapshot](90a-an-old-snapshot-had-no-cosigner.md) |
 | 90b | [A keeper that missed a removal refused its leader](90b-a-missed-removal.md) |
 | 90c | [A successor never heard of the keeper that it replaced](90c-a-successor-never-filled.md) |
@@ -218,6 +236,20 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 90f | [A keeper that missed two replacements knew nobody](90f-two-missed-replacements.md) |
 | 90g | [A removed keeper that still ran stopped a bare majority](90g-a-removed-keeper-stopped-a-majority.md) |
 | 90h | [Two sound keepers of three elected nobody after a missed replacement](90h-no-election-after-a-missed-replacement.md) |
+| 91 | [A relay refused a claim that it had got sealed](91a-a-sealed-claim-was-too-late.md) |
+| 91, 103 | [Four rules cost honest hosts their pay](103r-rules-that-cost-honest-pay.md) |
+| 91 | [Refused and older orders counted later](91r-one-rule-of-cutoffs.md) |
+| 91 | [A goodbye's copy ended a later allowance](91u-a-goodbyes-copy.md) |
+| 92 | [Two owners' commands exited with 0 for what they had not done](92b-owners-commands-did-less.md) |
+| 92 | [A debit by hand left a withdrawal or a hold behind](92r-debits-of-the-deposit.md) |
+| 92 | [Exit codes hid what had happened](92-exit-codes-and-repeats.md) |
+| 93 | [A split price, a subtotal and a mistyped pool passed](93-misread-figures.md) |
+| 94 | [A rotten file was taken for an outage](94a-rot-was-taken-for-an-outage.md) |
+| 94 | [A torn sector ruined an acknowledged proof](94b-a-torn-sector-ruined-a-proof.md) |
+| 94 | [One lost old file ended backups, refills and refounding](94c-one-lost-file-ended-backups.md) |
+| 94 | [What rotted in a backup stayed so](94d-rot-in-a-backup-stayed.md) |
+| 94 | [Two more kinds of damage blocked payments](94e-damage-that-still-blocks-payments.md) |
+| 95 | [The auditor missed credits, and accused honest customers](95-the-auditor-missed-credits.md) |
 | 96a | [A faulty leader made look-ups stale](96a-stale-look-ups.md) |
 | 96b | [What one faulty keeper can still do](96b-what-one-liar-can-still-do.md) |
 | 96c | [A leader that feigned slowness held posts](96c-a-slow-leader-is-relieved.md) |
@@ -227,60 +259,105 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 96g | [One keeper could misstate what was changing](96g-answers-as-of-one-entry.md) |
 | 96h | [One keeper could falsify a stream of facts](96h-facts-on-one-word.md) |
 | 96r | [A leader that hid changes of keepers forked the record](96r-two-hidden-changes.md) |
+| 97 | [Cheats did better than the stated odds and costs](97r-odds-and-costs.md) |
+| 97 | [Root wrote through a folder that a service had swapped for a link](97k-root-wrote-through-a-swapped-folder.md) |
 | 98x | [An order needed a way to two keepers](98x-an-order-needed-two-ways.md) |
+| 98 | [A debit took funds that too few keepers could confirm](98k-a-debit-that-nobody-could-confirm.md) |
+| 98 | [Sound backups held up debits](98a-sound-backups-held-up-debits.md) |
+| 98 | [Keepers without their mount confirmed too much, or too little](98b-keepers-without-their-mount.md) |
+| 99 | [Small calls for a statement took a keeper past its memory](99a-small-calls-held-large-reads.md) |
+| 99 | [Idle classes took every keeper past its memory](99b-idle-classes-ran-at-once.md) |
+| 99 | [One item of the feed took all keepers past their memory](99c-the-feed-loaded-whole-epochs.md) |
+| 99 | [One failed call made a refill fill the disk](99d-a-refill-gave-its-bucket-up.md) |
+| 99 | [A refill waited for its bucket though the disk had room](99g-a-refill-waited-though-it-had-room.md) |
+| 99 | [Memory under a real cap](99m-memory-under-a-real-cap.md) |
+| 99 | [An owner's orders were counted, but not their size](99e-owners-orders-had-no-bound-in-size.md) |
+| 99 | [A limited key stores orders, and takes IDs (open for credits)](99f-a-limited-key-takes-ids.md) |
+| 99 | [One epoch's orders took all keepers past their memory](99o-an-epochs-orders-passed-the-memory.md) |
+| 99 | [A refounding dropped fields of rules 6](99r-a-refounding-dropped-fields.md) |
 | 100a | [A keeper stayed out after its link was mended](100a-a-keeper-stayed-out.md) |
 | 100t | [Thin links deposed a sound leader](100t-thin-links-deposed-a-leader.md) |
 | 100b | [A lone keeper was named when a second joined](100b-a-lone-keeper-was-named.md) |
 | 100c | [Short cuts deposed a sound leader](100c-short-cuts-deposed-a-leader.md) |
 | 100d | [A host that had slept accused sound keepers](100d-a-sleeping-host-accused-keepers.md) |
-|  | [`assay keys replace` cancelled a change of keepers in silence](a-change-cancelled-in-silence.md) |
-|  | [Commands with an old network file gave up before their search reached the list](search-ends-too-soon.md) |
-|  | [A removed relay lost the keepers, and a cancelled change never passed a relay](relays-miss-rosters.md) |
-|  | [A relay followed and stored one keeper's roster](a-relay-followed-an-unsigned-roster.md) |
-|  | [One start with another network's file erased what a host had followed](followed-file-erased.md) |
-|  | [The explorer counted the keepers that were ordered, and not those that vote](explorer-counts-the-wrong-keepers.md) |
-|  | [The explorer said "No quorum" while two of five keepers hung](explorer-and-two-hung-keepers.md) |
-|  | [A new account's earnings were not listed until the next epoch](earnings-of-a-new-account.md) |
-|  | [One client that listed accounts held up the log](a-list-held-up-the-log.md) |
-|  | [The API's port computed handshakes for clients that had gone](handshakes-for-clients-that-left.md) |
-|  | [Ordinary exports took a keeper and a relay past their memory limit](exports-pass-the-memory-limit.md) |
-|  | [Readers that stalled held up every export at a keeper](stalled-exports-hold-up-others.md) |
-|  | [Probes on one connection hid that the other was stuck](probes-hide-a-stuck-connection.md) |
-|  | [Calls with short deadlines never left a hung keeper or relay](short-deadlines-and-hung-servers.md) |
-|  | [In a short work phase, a keeper that hung near the seal cost its hosts a quarter](no-time-to-change-keepers.md) |
-|  | [The facts example waited a minute at a keeper's private port](facts-example-at-a-private-port.md) |
-|  | [After clocks are put back, an outage splits record time between keepers](outage-splits-record-time.md) |
-|  | [A runner whose latency varied earned little](uneven-latency.md) |
-|  | [A lying relay delayed a module](relay-stretches-a-module.md) |
-|  | [Replacing the only relay stranded its hosts](empty-list-strands-hosts.md) |
-|  | [`assay watch` ended at any change of keepers](watch-ends-with-a-change.md) |
-|  | [A relay's word that a keeper is gone](a-relays-word-that-a-keeper-is-gone.md) |
-|  | [Exports and watchers behind a relay without a quorum](relays-without-a-quorum.md) |
-|  | [The facts example never ended when its output failed](facts-example-never-ends.md) |
-|  | [The relays' tests under the race detector, and a race](relays-tests-and-the-race-detector.md) |
-|  | [Exports of a larger past took a keeper beyond its memory limit](exports-of-a-larger-past.md) |
-|  | [Under a sound module, unopened fakes were checked before paid claims](unopened-fakes-went-first.md) |
-|  | [A relay of version 3 spoils large exports of version 4](old-relay-spoils-exports.md) |
-|  | [The recall took old fees and burns out of later rewards](recall-took-old-fees-from-later-rewards.md) |
-|  | [Two refusals of a repeat read as if nothing had been carried out](refusals-of-repeats-misled.md) |
-|  | [The guard against subtotals refused plain credit files](subtotal-guard-refused-credits.md) |
+| 101 | [A host with a right runner lost most of its pay](101-runners-lost-pay.md) |
+| 102 | [A frozen site or dropped connections cost hosts an epoch](102-waits-without-a-deadline.md) |
+| 103 | [Outages in a row cost a host with hooks its pay](103s-outages-in-a-row.md) |
+| 103 | [An order with `at_once` took back the time that an outage had added](103t-at-once-took-time-back.md) |
+| 103 | [Running hosts lost pay at the seal, in an outage and on leaving](103-running-hosts-lost-pay.md) |
+| 103 | [Hosts heard the challenge late](103c-late-challenges.md) |
+| 104 | [A customer's job stayed paused](104-a-job-stayed-paused.md) |
+| 105 | [One reader took a relay out of service](105a-one-reader-stopped-a-relay.md) |
+| 105 | [A hung bucket held up all look-ups at a relay](105b-a-hung-bucket-held-a-relay.md) |
+| 105 | [A relay with a proxy variable served no module](105c-a-relay-took-two-ways-to-keepers.md) |
+| 105 | [The newest epoch needed the bucket for its export](105d-kept-epochs-needed-the-bucket.md) |
+| 105 | [A plain debit needed the bucket](105e-a-plain-debit-needs-the-bucket.md) |
+| 105 | [An overload does more harm than at 6be6c20](105f-overload-got-worse.md) |
+| 106 | [The verifiers failed honest epochs, and passed a damaged one](106-the-verifiers-disagreed.md) |
+| 107 | [The explorer dropped verdicts, and gave wrong figures](107-the-explorer-was-wrong.md) |
+| 108 | [Tests had been loosened](108-loosened-tests.md) |
+| 109 | [A relay let caches keep another host's verdict](109r-a-relay-let-caches-keep-a-name.md) |
+| 109 | [Examples stopped, and answers misled](109a-misleading-answers.md) |
+| 109 | [A removed pool still barred old hosts](109h-a-removed-pool-barred-old-hosts.md) |
+| 109 | [A sound backup in a bucket could not be verified](109k-verify-failed-on-a-sound-bucket.md) |
+| 110 | [Pages disagreed, and promises had become weaker](110-docs-that-disagreed.md) |
+| 111 | [The leads of version 5's testers](111-leads.md) |
+| 116 | [One rule for files of rows](116-one-rule-for-files.md) |
+| 118 | [What a host keeps, and its documented steps](118-a-hosts-folder.md) |
+| 120, 126 | [Figures that were not true](120-wrong-figures.md) |
+| 124 | [After a late epoch, keepers seemed to answer nothing](124-standbys-piled-up.md) |
+| new | [One keeper could forge an order](one-keeper-forges-an-order.md) |
+| new | [One slow post cost a host a quarter of its pay](one-slow-post-cost-a-quarter.md) |
+| new | [A restart near the seal cost a far host a fifth of its pay](restart-skips-the-safe-post.md) |
+| new | [A common kind of improper vote hid a rare one, and failed CI by chance](a-common-violation-hid-a-rare-one.md) |
+| new | [`assay keys replace` cancelled a change of keepers in silence](a-change-cancelled-in-silence.md) |
+| new | [Commands with an old network file gave up before their search reached the list](search-ends-too-soon.md) |
+| new | [A removed relay lost the keepers, and a cancelled change never passed a relay](relays-miss-rosters.md) |
+| new | [A relay followed and stored one keeper's roster](a-relay-followed-an-unsigned-roster.md) |
+| new | [One start with another network's file erased what a host had followed](followed-file-erased.md) |
+| new | [The explorer counted the keepers that were ordered, and not those that vote](explorer-counts-the-wrong-keepers.md) |
+| new | [The explorer said "No quorum" while two of five keepers hung](explorer-and-two-hung-keepers.md) |
+| new | [A new account's earnings were not listed until the next epoch](earnings-of-a-new-account.md) |
+| new | [One client that listed accounts held up the log](a-list-held-up-the-log.md) |
+| new | [The API's port computed handshakes for clients that had gone](handshakes-for-clients-that-left.md) |
+| new | [Ordinary exports took a keeper and a relay past their memory limit](exports-pass-the-memory-limit.md) |
+| new | [Readers that stalled held up every export at a keeper](stalled-exports-hold-up-others.md) |
+| new | [Probes on one connection hid that the other was stuck](probes-hide-a-stuck-connection.md) |
+| new | [Calls with short deadlines never left a hung keeper or relay](short-deadlines-and-hung-servers.md) |
+| new | [In a short work phase, a keeper that hung near the seal cost its hosts a quarter](no-time-to-change-keepers.md) |
+| new | [The facts example waited a minute at a keeper's private port](facts-example-at-a-private-port.md) |
+| new | [After clocks are put back, an outage splits record time between keepers](outage-splits-record-time.md) |
+| new | [A runner whose latency varied earned little](uneven-latency.md) |
+| new | [A lying relay delayed a module](relay-stretches-a-module.md) |
+| new | [Replacing the only relay stranded its hosts](empty-list-strands-hosts.md) |
+| new | [`assay watch` ended at any change of keepers](watch-ends-with-a-change.md) |
+| new | [A relay's word that a keeper is gone](a-relays-word-that-a-keeper-is-gone.md) |
+| new | [Exports and watchers behind a relay without a quorum](relays-without-a-quorum.md) |
+| new | [The facts example never ended when its output failed](facts-example-never-ends.md) |
+| new | [The relays' tests under the race detector, and a race](relays-tests-and-the-race-detector.md) |
+| new | [Exports of a larger past took a keeper beyond its memory limit](exports-of-a-larger-past.md) |
+| new | [Under a sound module, unopened fakes were checked before paid claims](unopened-fakes-went-first.md) |
+| new | [A relay of version 3 spoils large exports of version 4](old-relay-spoils-exports.md) |
+| new | [The recall took old fees and burns out of later rewards](recall-took-old-fees-from-later-rewards.md) |
+| new | [Two refusals of a repeat read as if nothing had been carried out](refusals-of-repeats-misled.md) |
+| new | [The guard against subtotals refused plain credit files](subtotal-guard-refused-credits.md) |
 | new | [A refounding locked a bond that had been freed](refounding-locked-a-freed-bond.md) |
 | new | [After a refounding, a machine's burn was paid out as earnings](an-offending-machine-stayed-funded.md) |
 | new | [The recall hid a credit, and counted an adopted host twice](the-recall-miscounted.md) |
 | new | [A refounding from version 2 paid the back pay twice](back-pay-made-good-twice.md) |
 | new | [A typed 2,500 credited 2](a-comma-split-an-amount.md) |
-|  | [A keeper that did not know record time served its own clock, or led and stamped nothing](keeper-without-record-time.md) |
+| new | [A keeper that did not know record time served its own clock, or led and stamped nothing](keeper-without-record-time.md) |
 | new | [A later hold started a held epoch](later-hold.md) |
 | new | [A sound module whose samples were slow to confirm lost every honest claim](slow-samples-lost-honest-claims.md) |
 | new | [One claim of slow units cost a validator its other votes](a-slow-fake-cost-other-votes.md) |
 | new | [Without executable memory, a deep unit had no result](deep-calls-with-no-compiler.md) |
 | new | [A runner's path in a config file started from the working folder](runner-path-in-a-config-file.md) |
-|  | [One large order shut the operator out of a keeper](one-order-shuts-the-operator-out.md) |
-|  | [A keeper that had lost its archive said that it was ready](ready-without-its-archive.md) |
-|  | [A refounding locked out a host that was being paid, and took its earnings](refounding-raises-bonds.md) |
-|  | [A relay kept a roster that had been cancelled](relay-keeps-a-cancelled-roster.md) |
-|  | [A relay whose disk hung froze, and said that it was ready](relay-with-a-hung-disk.md) |
-|  | [With slow disks, no election ever ended](slow-disks-elect-for-ever.md) |
+| new | [One large order shut the operator out of a keeper](one-order-shuts-the-operator-out.md) |
+| new | [A keeper that had lost its archive said that it was ready](ready-without-its-archive.md) |
+| new | [A refounding locked out a host that was being paid, and took its earnings](refounding-raises-bonds.md) |
+| new | [A relay kept a roster that had been cancelled](relay-keeps-a-cancelled-roster.md) |
+| new | [A relay whose disk hung froze, and said that it was ready](relay-with-a-hung-disk.md) |
+| new | [With slow disks, no election ever ended](slow-disks-elect-for-ever.md) |
 | new | [With syncs of 5 s, elections took minutes or never ended](slower-disks-elect-for-minutes.md) |
 | new | [A refill over a slow link kept sending its snapshot again](refill-over-a-slow-link.md) |
 | new | [The hosts of an overloaded network all dialled the keepers](search-floods-the-keepers.md) |
@@ -288,16 +365,16 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | new | [`host leave` said "has left" of a machine that had said no goodbye](left-with-no-goodbye.md) |
 | new | [Tests that failed by chance](tests-that-failed-by-chance.md) |
 | new | [The upgrade tests starved each other](upgrade-tests-starved-each-other.md) |
-|  | [Undoing a transfer wiped the host's unpaid earnings](undoing-a-transfer-wipes-earnings.md) |
-|  | [The upgrade burnt every honest bond on a module that the last release had miscompiled](upgrade-burnt-bonds-on-a-module.md) |
-|  | [`assay watch` accused an honest keeper when the last relay was removed](watch-accuses-an-honest-keeper.md) |
-|  | [An order could change several keepers at once](an-order-changed-many-keepers.md) |
-|  | [A file of over 10,000 rows could not be finished once a bad row was mended](large-file-cannot-be-mended.md) |
-|  | [A debit obeyed another order's receipt](another-orders-receipt.md) |
-|  | [A debit that the command itself refused was carried out by its first try](refusal-that-no-keeper-saw.md) |
-|  | [A delayed `assay params` undid a later one](params-signs-again.md) |
-|  | [Three tests had become less strict](three-tests-went-slack.md) |
-|  | [Five checks had become less strict](five-checks-went-slack.md) |
+| new | [Undoing a transfer wiped the host's unpaid earnings](undoing-a-transfer-wipes-earnings.md) |
+| new | [The upgrade burnt every honest bond on a module that the last release had miscompiled](upgrade-burnt-bonds-on-a-module.md) |
+| new | [`assay watch` accused an honest keeper when the last relay was removed](watch-accuses-an-honest-keeper.md) |
+| new | [An order could change several keepers at once](an-order-changed-many-keepers.md) |
+| new | [A file of over 10,000 rows could not be finished once a bad row was mended](large-file-cannot-be-mended.md) |
+| new | [A debit obeyed another order's receipt](another-orders-receipt.md) |
+| new | [A debit that the command itself refused was carried out by its first try](refusal-that-no-keeper-saw.md) |
+| new | [A delayed `assay params` undid a later one](params-signs-again.md) |
+| new | [Three tests had become less strict](three-tests-went-slack.md) |
+| new | [Five checks had become less strict](five-checks-went-slack.md) |
 | new | [More tests had become less strict under version 4](more-tests-went-slack.md) |
 | new | [A cartel's token claims shrank the table in epoch 1](token-claims-shrink-the-table.md) |
 | new | [One small key could inflate the table through the scale's floor](one-small-key-raises-the-floor.md) |
@@ -305,17 +382,17 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | new | [The test network took a failed unit's zeros for a leak](zeros-taken-for-a-leak.md) |
 | new | [A refounding forgot the units of the weights](refounding-rescales-weights.md) |
 | new | [One wrong reading of the time cost a host its raises](one-wrong-reading-of-the-time.md) |
-|  | [A join overtook the order that was to undo it](a-join-overtakes-its-undoing.md) |
+| new | [A join overtook the order that was to undo it](a-join-overtakes-its-undoing.md) |
 | new | [A cartel took the table while a module failed on a third of its units](cartel-keeps-weight-on-a-broken-module.md) |
-|  | [A lone keeper that crashed just after an undo did not run again](lone-keeper-after-an-undo.md) |
-|  | [`keepers renew` skipped a keeper that was leaving](renewal-skips-a-leaving-keeper.md) |
-|  | [A hung disk could count as able to store proofs](hung-disk-counted-for-proofs.md) |
-|  | [A founder whose share and handover were both damaged did not start](founder-with-damaged-share.md) |
-|  | [`keeper init` refused to repair a keeper made by `init --deal`](dealt-keeper-cannot-be-repaired.md) |
+| new | [A lone keeper that crashed just after an undo did not run again](lone-keeper-after-an-undo.md) |
+| new | [`keepers renew` skipped a keeper that was leaving](renewal-skips-a-leaving-keeper.md) |
+| new | [A hung disk could count as able to store proofs](hung-disk-counted-for-proofs.md) |
+| new | [A founder whose share and handover were both damaged did not start](founder-with-damaged-share.md) |
+| new | [`keeper init` refused to repair a keeper made by `init --deal`](dealt-keeper-cannot-be-repaired.md) |
 | new | [A validator could make both verifiers accuse an honest keeper](half-a-call.md) |
 | new | [A host misjudged the pace of its own claim after an outage](host-misjudged-its-pace.md) |
 | new | [A claim whose samples failed slowly held an epoch open at no cost](slow-failures-hold-an-epoch.md) |
-|  | [Distant keepers split their votes for a minute](split-votes-for-a-minute.md) |
+| new | [Distant keepers split their votes for a minute](split-votes-for-a-minute.md) |
 | new | [A thief with a host's key could leave, become an owner, and move the funds](stolen-key-becomes-an-owner.md) |
 | new | [One slow disk let one validator hold every epoch open](late-votes-hold-an-epoch.md) |
 | new | [The votes whose delay caused a keeper's word were not excused](votes-before-the-word.md) |
@@ -331,129 +408,62 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | new | [A cartel's invalid votes had keepers call second committees that could not cover](invalid-votes-pass-for-turnout.md) |
 | new | [Keepers took a signer with no owner, which both verifiers refuse](signer-with-no-owner.md) |
 | new | [A retried ballot could get a receipt of duplicates](retry-got-a-receipt-of-duplicates.md) |
-|  | [A backup's damaged network file or genesis exited with 2](a-backups-damaged-network-file.md) |
-|  | [A repair advised the operator to remove a sound keeper](a-repair-offered-an-undo.md) |
-|  | [An owner's repeat was refused, though its first try was carried out](an-owners-repeat-met-its-first-try.md) |
-|  | [A backup exited with 0 by the first file of a network that had grown](backup-by-the-first-file.md) |
-|  | [The release archive's manual had dead links](dead-links-in-the-archive.md) |
-|  | [A credit whose output was lost looked as if it had failed](lost-output-looked-like-a-failure.md) |
-|  | [Four more commands run as root left files that their user could not open](more-of-roots-files.md) |
-|  | [One slow request of a runner cost a fifth of its score](one-slow-request-shrank-the-rest.md) |
-|  | [A runner whose latency varied widely earned nothing](widely-varying-latency.md) |
-|  | [A runner whose copies share a device was killed again and again](copies-on-one-device-were-killed.md) |
-|  | [A lone keeper's backup after a crash exited with 0, and lacked an epoch](a-lone-keepers-backup-after-a-crash.md) |
-|  | [A runner with a long, steady latency lost its score](a-long-latency-counted-twice.md) |
-|  | [An owner's refused top-up exited with 0](a-refused-top-up-exited-with-0.md) |
-|  | [An interrupted `init --deal` looked complete](a-cut-deal-looked-complete.md) |
-|  | [`host test` did not convert weights to an ordered cost](host-test-and-an-ordered-cost.md) |
-|  | [The audit called a later keeper's receipt damaged](later-keepers-receipt.md) |
-|  | [`host leave` said that a key with weight and no bond had left](leave-with-no-bond.md) |
-|  | [A lost adoption needs the machine's first key](lost-adoption-needs-the-first-key.md) |
-|  | [A restarted host took its own late claim for another process's](own-late-claim-taken-for-a-twin.md) |
-|  | [With very slow syncs on a majority, no epoch ends](slow-commits-end-no-epoch.md) |
-|  | [The soak ran out of open files as it started](the-soak-ran-out-of-files.md) |
-|  | [A host that had been stopped for a second did not hedge for nine](a-stopped-host-did-not-hedge.md) |
-|  | [A starved keeper held claims past the seal](a-starved-keeper-held-claims.md) |
-|  | [Votes that waited for a held ballot were never sent](votes-behind-a-held-ballot.md) |
-|  | [A client with short deadlines never left an overloaded keeper](short-calls-stay-in-an-overload.md) |
-|  | [An election of 15 ms failed a change of keepers](an-election-failed-a-change.md) |
-|  | [A lower `--max-score` leaves the alert for low funds on](a-lower-target-leaves-the-alert.md) |
-|  | [Credits by key became so slow that a fault test ran out of time](credits-by-key-became-slow.md) |
-|  | [A raise that an outage held up lowered a capped host's pay](a-held-raise-lowered-the-pace.md) |
-|  | [A client that was closed during a race kept a connection](close-during-a-race.md) |
-|  | [A short pause sent clients to an overloaded keeper](the-race-chose-a-full-keeper.md) |
-|  | [Faults of the operator's tools](the-operators-tools.md) |
-|  | [A leader that passed heartbeats could censor for good](a-censor-passed-heartbeats.md) |
-|  | [A keeper believed another's forged archive](a-forged-archive-was-believed.md) |
-|  | [One false answer to Watch wedged a host](one-false-answer-wedged-a-host.md) |
-|  | [One keeper's old or false news made hosts discard their work](old-news-discarded-the-work.md) |
-|  | [One batch of repeated openings outgrew an export](repeated-openings-outgrew-an-export.md) |
-|  | [Keepers began a second backup under the mount point](a-backup-began-under-its-mount-point.md) |
-|  | [The keepers' tests failed on a busy machine](test-hosts-ignored-outages.md) |
-|  | [A refill waited for ever for a keeper whose disk hung](a-refill-waited-for-a-hung-disk.md) |
+| new | [A backup's damaged network file or genesis exited with 2](a-backups-damaged-network-file.md) |
+| new | [A repair advised the operator to remove a sound keeper](a-repair-offered-an-undo.md) |
+| new | [An owner's repeat was refused, though its first try was carried out](an-owners-repeat-met-its-first-try.md) |
+| new | [A backup exited with 0 by the first file of a network that had grown](backup-by-the-first-file.md) |
+| new | [The release archive's manual had dead links](dead-links-in-the-archive.md) |
+| new | [A credit whose output was lost looked as if it had failed](lost-output-looked-like-a-failure.md) |
+| new | [Four more commands run as root left files that their user could not open](more-of-roots-files.md) |
+| new | [One slow request of a runner cost a fifth of its score](one-slow-request-shrank-the-rest.md) |
+| new | [A runner whose latency varied widely earned nothing](widely-varying-latency.md) |
+| new | [A runner whose copies share a device was killed again and again](copies-on-one-device-were-killed.md) |
+| new | [A lone keeper's backup after a crash exited with 0, and lacked an epoch](a-lone-keepers-backup-after-a-crash.md) |
+| new | [A runner with a long, steady latency lost its score](a-long-latency-counted-twice.md) |
+| new | [An owner's refused top-up exited with 0](a-refused-top-up-exited-with-0.md) |
+| new | [An interrupted `init --deal` looked complete](a-cut-deal-looked-complete.md) |
+| new | [`host test` did not convert weights to an ordered cost](host-test-and-an-ordered-cost.md) |
+| new | [The audit called a later keeper's receipt damaged](later-keepers-receipt.md) |
+| new | [`host leave` said that a key with weight and no bond had left](leave-with-no-bond.md) |
+| new | [A lost adoption needs the machine's first key](lost-adoption-needs-the-first-key.md) |
+| new | [A restarted host took its own late claim for another process's](own-late-claim-taken-for-a-twin.md) |
+| new | [With very slow syncs on a majority, no epoch ends](slow-commits-end-no-epoch.md) |
+| new | [The soak ran out of open files as it started](the-soak-ran-out-of-files.md) |
+| new | [A host that had been stopped for a second did not hedge for nine](a-stopped-host-did-not-hedge.md) |
+| new | [A starved keeper held claims past the seal](a-starved-keeper-held-claims.md) |
+| new | [Votes that waited for a held ballot were never sent](votes-behind-a-held-ballot.md) |
+| new | [A client with short deadlines never left an overloaded keeper](short-calls-stay-in-an-overload.md) |
+| new | [An election of 15 ms failed a change of keepers](an-election-failed-a-change.md) |
+| new | [A lower `--max-score` leaves the alert for low funds on](a-lower-target-leaves-the-alert.md) |
+| new | [Credits by key became so slow that a fault test ran out of time](credits-by-key-became-slow.md) |
+| new | [A raise that an outage held up lowered a capped host's pay](a-held-raise-lowered-the-pace.md) |
+| new | [A client that was closed during a race kept a connection](close-during-a-race.md) |
+| new | [A short pause sent clients to an overloaded keeper](the-race-chose-a-full-keeper.md) |
+| new | [Faults of the operator's tools](the-operators-tools.md) |
+| new | [A leader that passed heartbeats could censor for good](a-censor-passed-heartbeats.md) |
+| new | [A keeper believed another's forged archive](a-forged-archive-was-believed.md) |
+| new | [One false answer to Watch wedged a host](one-false-answer-wedged-a-host.md) |
+| new | [One keeper's old or false news made hosts discard their work](old-news-discarded-the-work.md) |
+| new | [One batch of repeated openings outgrew an export](repeated-openings-outgrew-an-export.md) |
+| new | [Keepers began a second backup under the mount point](a-backup-began-under-its-mount-point.md) |
+| new | [The keepers' tests failed on a busy machine](test-hosts-ignored-outages.md) |
+| new | [A refill waited for ever for a keeper whose disk hung](a-refill-waited-for-a-hung-disk.md) |
 | new | [Some orders were reported done on one keeper's word, and a guard ignored the pool](orders-on-one-keepers-word.md) |
 | new | [A wait for the bucket was charged as CPU](a-wait-was-charged-as-cpu.md) |
-| 81, 89 | [Commands signed and believed what one keeper said](81-one-keepers-word.md) |
-| 89 | [One keeper's refusal ended a call](89a-one-keepers-refusal-ended-a-call.md) |
-| 89 | [One keeper's false news kept its hosts unpaid](89b-false-news-kept-hosts-unpaid.md) |
-| 89c | [A bad dealer left a sound keeper no share](89c-a-bad-dealer-among-four.md) |
 | new | [One faulty keeper could block a change of keepers, or leave a newcomer no share](one-keeper-spoils-a-change.md) |
 | new | [A twin deal spoils stored handovers, and false complaints block a change](twin-deals-and-false-complaints.md) |
-| 91 | [A relay refused a claim that it had got sealed](91a-a-sealed-claim-was-too-late.md) |
-| 87 | [A revocation was undone or forgotten, and a takeover ripened in an outage](87r-revocations-in-the-rules.md) |
-| 87, 92 | [Commands said that a stolen key was out, and it was not](87k-commands-left-a-stolen-key-working.md) |
-| 87, 91 | [An interrupted order undid a later key command](87t-an-interrupted-order-undid-a-key-command.md) |
-| 98 | [A debit took funds that too few keepers could confirm](98k-a-debit-that-nobody-could-confirm.md) |
-| 81 | [One keeper's refusal was believed](81b-one-keepers-refusal.md) |
-| 92 | [Two owners' commands exited with 0 for what they had not done](92b-owners-commands-did-less.md) |
-| 91, 103 | [Four rules cost honest hosts their pay](103r-rules-that-cost-honest-pay.md) |
-| 103 | [Outages in a row cost a host with hooks its pay](103s-outages-in-a-row.md) |
-| 103 | [An order with `at_once` took back the time that an outage had added](103t-at-once-took-time-back.md) |
-| 91 | [Refused and older orders counted later](91r-one-rule-of-cutoffs.md) |
-| 91 | [A goodbye's copy ended a later allowance](91u-a-goodbyes-copy.md) |
-| 92 | [A debit by hand left a withdrawal or a hold behind](92r-debits-of-the-deposit.md) |
-| 97 | [Cheats did better than the stated odds and costs](97r-odds-and-costs.md) |
-| 84 | [The documented payout debited hosts and never paid them](84-debited-and-never-paid.md) |
-| 85 | [A withdrawal was served twice, or never](85-withdrawal-served-twice.md) |
-| 92 | [Exit codes hid what had happened](92-exit-codes-and-repeats.md) |
-| 93 | [A split price, a subtotal and a mistyped pool passed](93-misread-figures.md) |
-| 105 | [One reader took a relay out of service](105a-one-reader-stopped-a-relay.md) |
-| 105 | [A hung bucket held up all look-ups at a relay](105b-a-hung-bucket-held-a-relay.md) |
-| 105 | [A relay with a proxy variable served no module](105c-a-relay-took-two-ways-to-keepers.md) |
-| 109 | [A relay let caches keep another host's verdict](109r-a-relay-let-caches-keep-a-name.md) |
-| 99 | [Small calls for a statement took a keeper past its memory](99a-small-calls-held-large-reads.md) |
-| 99 | [Idle classes took every keeper past its memory](99b-idle-classes-ran-at-once.md) |
-| 99 | [One item of the feed took all keepers past their memory](99c-the-feed-loaded-whole-epochs.md) |
-| 99 | [One failed call made a refill fill the disk](99d-a-refill-gave-its-bucket-up.md) |
-| 99 | [A refill waited for its bucket though the disk had room](99g-a-refill-waited-though-it-had-room.md) |
-| 99 | [Memory under a real cap](99m-memory-under-a-real-cap.md) |
-| 105 | [The newest epoch needed the bucket for its export](105d-kept-epochs-needed-the-bucket.md) |
-| 88 | [An archive's rows were decoded with no bound](88r-rows-were-decoded-unbounded.md) |
-| 99 | [An owner's orders were counted, but not their size](99e-owners-orders-had-no-bound-in-size.md) |
-| 105 | [A plain debit needed the bucket](105e-a-plain-debit-needs-the-bucket.md) |
-| 99 | [A limited key stores orders, and takes IDs (open for credits)](99f-a-limited-key-takes-ids.md) |
-| 99 | [One epoch's orders took all keepers past their memory](99o-an-epochs-orders-passed-the-memory.md) |
-| 99 | [A refounding dropped fields of rules 6](99r-a-refounding-dropped-fields.md) |
-| 105 | [An overload does more harm than at 6be6c20](105f-overload-got-worse.md) |
-| 95 | [The auditor missed credits, and accused honest customers](95-the-auditor-missed-credits.md) |
-| 80 | [Keepers wrote under a bare mount point, and confirmed payments from there](80a-writes-under-a-mount-point.md) |
-| 80 | [A backup's ID came from its URL](80b-a-backups-id-came-from-its-url.md) |
-| 80 | [After `backups forget`, debits were confirmed with no backup](80c-a-forgotten-backup-left-none.md) |
-| 82 | [A backup deleted its only copies](82a-a-backup-deleted-its-only-copies.md) |
-| 82 | [A refill wrote into another network's prefix](82e-a-refill-wrote-to-anothers-prefix.md) |
-| 83 | [A failed read was taken for "there is nothing"](83a-a-failed-read-was-taken-for-nothing.md) |
-| 83 | [A refounding undid orders, and carried out a refused one](83b-a-refounding-undid-orders.md) |
-| 94 | [A rotten file was taken for an outage](94a-rot-was-taken-for-an-outage.md) |
-| 94 | [A torn sector ruined an acknowledged proof](94b-a-torn-sector-ruined-a-proof.md) |
-| 98 | [Sound backups held up debits](98a-sound-backups-held-up-debits.md) |
-| 104 | [A customer's job stayed paused](104-a-job-stayed-paused.md) |
-| 101 | [A host with a right runner lost most of its pay](101-runners-lost-pay.md) |
-| 102 | [A frozen site or dropped connections cost hosts an epoch](102-waits-without-a-deadline.md) |
-| 106 | [The verifiers failed honest epochs, and passed a damaged one](106-the-verifiers-disagreed.md) |
-| 107 | [The explorer dropped verdicts, and gave wrong figures](107-the-explorer-was-wrong.md) |
-| 83 | [A stale copy of the backup founded a network](83c-a-stale-copy-founded-a-network.md) |
-| 83 | [The last settled epoch had no export after a disaster](83d-the-last-epoch-had-no-export.md) |
-| 109 | [Examples stopped, and answers misled](109a-misleading-answers.md) |
-| 94 | [One lost old file ended backups, refills and refounding](94c-one-lost-file-ended-backups.md) |
-| 94 | [What rotted in a backup stayed so](94d-rot-in-a-backup-stayed.md) |
-| 94 | [Two more kinds of damage blocked payments](94e-damage-that-still-blocks-payments.md) |
-| 98 | [Keepers without their mount confirmed too much, or too little](98b-keepers-without-their-mount.md) |
-| 103 | [Running hosts lost pay at the seal, in an outage and on leaving](103-running-hosts-lost-pay.md) |
-| 103 | [Hosts heard the challenge late](103c-late-challenges.md) |
-| 109 | [A removed pool still barred old hosts](109h-a-removed-pool-barred-old-hosts.md) |
-| 97 | [Root wrote through a folder that a service had swapped for a link](97k-root-wrote-through-a-swapped-folder.md) |
-| 83 | [A pause and a repeated retirement did not wait for the backup](83e-a-pause-and-a-repeat-did-not-wait.md) |
-| 83 | [An unmount looked like an empty log](83f-an-unmount-looked-like-an-empty-log.md) |
-| 109 | [A sound backup in a bucket could not be verified](109k-verify-failed-on-a-sound-bucket.md) |
-| 108 | [Tests had been loosened](108-loosened-tests.md) |
-| 110 | [Pages disagreed, and promises had become weaker](110-docs-that-disagreed.md) |
 | new | [A draft skipped the checks of its command](drafts-skipped-checks.md) |
 | new | [Hosts did not raise their claims after an outage over the seal](no-raise-after-an-outage.md) |
 | new | [Four small bugs in the fixes of hosts](leaving-and-resuming.md) |
 | new | [One old disk lost confirmed orders after two keepers had become three](two-keepers-became-three.md) |
-| 111 | [The leads of version 5's testers](111-leads.md) |
-| 116 | [One rule for files of rows](116-one-rule-for-files.md) |
-| 118 | [What a host keeps, and its documented steps](118-a-hosts-folder.md) |
-| 120, 126 | [Figures that were not true](120-wrong-figures.md) |
-| 124 | [After a late epoch, keepers seemed to answer nothing](124-standbys-piled-up.md) |
 | all | [The testers of version 6, and what the fixes cost](../testers-of-version-6.md) |
+| new | [Dials that a forwarder had accepted outlasted an outage](a-forwarder-held-dials.md) |
+| new | [A leased newcomer, warnings without advice, and a void draft](a-leased-newcomer-and-two-messages.md) |
+| new | [A lost record cost its index, and held up refills](a-lost-record-cost-its-index.md) |
+| new | [A store that failed late in a refill filled the disk](a-store-that-failed-late-in-a-refill.md) |
+| new | [An export gave up though two keepers answered](an-export-gave-up-beside-hung-keepers.md) |
+| new | [Ditto marks beside a note of two lines dropped a row](ditto-marks-beside-notes.md) |
+| new | [Last copies that block a refill](last-copies-block-refills.md) |
+| new | [Ditto marks still shifted amounts and dropped rows](more-ditto-marks.md) |
+| new | [One false status spoilt an explorer until it restarted](one-status-spoilt-the-explorer.md) |
+| new | [Paged proofs missed lines](paged-proofs-missed-lines.md) |
