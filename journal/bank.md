@@ -18,7 +18,7 @@ A script listed which names cross the proposed boundary: 74 from accounts and or
 | The bank keeps its own copy of the index, time and roster | nothing to pass | Two copies to keep in step, in a state machine whose bugs fork the record. |
 | **The ledger passes a `Moment`, as it does to the court** | one pattern for both, and one copy of each fact | 24 forwarding methods |
 
-Most of the 74 names were one of eight facts, which are now the `Moment`.
+Most of the 74 names were the bank's own fields, or followed from eight facts, which are now the `Moment`.
 
 ## What was hard
 

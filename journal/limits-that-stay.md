@@ -10,7 +10,7 @@ that we did not. But for one run near the end, the arguments are from the code a
 
 | limit | why |
 | --- | --- |
-| Two old disks with no live majority, or a vouch for an old copy, lose seen verdicts (K46, X2, X3). | Take a verdict that keepers 1, 2 and 3 hold. Put 1 and 2 back to before it, and keep 3 down. The four that run now hold exactly what they would hold had the verdict never been made, and in that world they must go on, or one dead keeper stops the record for good. Waiting for all five trades this loss for that stop. The other half of K46, a missing segment taken for a torn tail, was [a bug and is fixed](README.md#bugs) as 8. |
+| Two old disks with no live majority, or a vouch for an old copy, lose seen verdicts (K46, X2, X3). | Take a verdict that keepers 1, 2 and 3 hold. Put 1 and 2 back to before it, and keep 3 down. The four that run now hold exactly what they would hold had the verdict never been made, and in that world they must go on, or one dead keeper stops the record for good. Waiting for all five trades this loss for that stop. The other half of K46, a missing segment taken for a torn tail, was [a bug and is fixed](bugs/README.md) as 8. |
 | A returned majority waits for a fourth disk (K48, X1). | It is the same argument with one old disk: three that return cannot tell it from a sound return. Either they wait, or one restored snapshot loses verdicts. |
 | A first keeper's whole disk from when it was alone serves until another keeper reaches it. | Nothing on that disk knows of the others, so it is a sound lone keeper's in every bit. It listens for 2 s first, [9b](bugs/09b-old-disk-restarted-at-once.md). To wait for longer only moves the line, and to wait for good stops every network of one keeper. |
 | Disks that lie about fsync and lose power together, or a lone keeper's disk, lose the last entries (K47, X6). | No bit of those entries exists on any keeper afterwards. A host's signed receipt proves the loss, and that is all that can be done with no copy. |

@@ -7,7 +7,7 @@ claim to pass. On four cores with 2, 4 or 6 spinning threads on each, they faile
 by the keepers and not passed, or a host missed the seal.
 
 **Cause.** The tests were wrong: they timed the machine. Ten hosts ran the matrix example, a real benchmark, in phases of 6 and 8 s. The
-system did what it should with slow validators. Once every check was also [confirmed by a second engine](../README.md#bugs), the first
+system did what it should with slow validators. Once every check was also [confirmed by a second engine](README.md), the first
 failed on four nearly idle cores.
 
 **A wrong guess.** `assay run` starts hosts at nice 10, so we blamed their priority, and gave the tests `--equal-priority`. With that
