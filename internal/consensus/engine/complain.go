@@ -288,8 +288,12 @@ func (n *Node) hasHeir() bool {
 }
 
 // nextView returns the first later view whose leader is fit, or else is at least heard.
+// A keeper that is cut off passes over nobody. It may reach only a liar, and the two would then hand the lead to each other for good.
 func (n *Node) nextView() uint64 {
 	g, now := n.state.Generation, n.state.View
+	if !n.hearsQuorum() || n.pace.IsCutOff() { // guard: cut-off-skips-nobody
+		return now + 1
+	}
 	isBlameless := func(l *link) bool { return n.isFitToLead(l) && n.ticks >= l.deposedUntil }
 	tests := []func(*link) bool{isBlameless, n.isFitToLead, n.mayLead}
 	if n.patience.doublings >= fussyFailures {

@@ -77,6 +77,9 @@ func (m *Monitor) tickReach() {
 	}
 }
 
+// IsCutOff reports whether this keeper lacks sound links to a majority.
+func (m *Monitor) IsCutOff() bool { return m.reach.cutOff }
+
 // BlamesLeader reports whether this keeper has sound links to a majority, and none to the leader.
 // That is no reason to lag: the others pass its posts on, and a faulty leader could otherwise take any one keeper out of service.
 func (m *Monitor) BlamesLeader() bool { return m.ticks-m.reach.leaderFineTick > blameTicks }

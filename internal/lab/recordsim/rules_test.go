@@ -354,3 +354,34 @@ func TestALiarThatClaimsTheOnlySoundLinksDoesNotKeepTheLead(t *testing.T) {
 	tookMs := c.insist(minute, small, 2, 3)
 	c.want(tookMs <= 6*second, "it has held proposals for %d ms", tookMs)
 }
+
+// The liar seconds each complaint of keeper 2, whose turn follows its own, and resigns whenever it leads.
+func TestALiarAndAKeeperThatIsCutOffDoNotPassTheLeadBetweenThem(t *testing.T) {
+	sound := []uint64{3, 4, 5, 6}
+	for name, isLost := range map[string]matcher{
+		"it hears only the liar": from(sound...).and(to(2)),
+		"only the liar hears it": from(2).and(to(sound...)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := lying(t, 6)
+			for _, id := range sound {
+				c.net.delayMs[id][2] = 100 // so that the liar's word comes first
+			}
+			c.lose(isLost)
+			c.run(5 * second)
+			c.changeBeats(func(to uint64, b *engine.Beat) {
+				const farView = 1000
+				victim := c.at(2).State()
+				b.View, b.Resigns, b.HearsQuorum, b.Warrant = c.at(to).State().View, true, true, victim.Warrant
+				b.Votes = []voting.Vote{signedBy(1, c.generationOf(c.at(2)), voting.Statement{Kind: voting.Complaint, View: victim.View + farView})}
+			})
+			lie := c.net.divert
+			c.lose(func(m engine.Message) bool { return lie(m) || isLost(m) })
+			c.run(second)
+			before := c.elections()
+			c.commit(3)
+			c.run(second)
+			c.want(c.elections() == before, "%d more leaders were tried", c.elections()-before)
+		})
+	}
+}
