@@ -97,7 +97,14 @@ type Intake struct {
 
 // New returns an intake, which takes posts while Run runs.
 func New(config Config) *Intake {
-	return &Intake{Config: config, queue: admit.NewQueue[*post](windowBytes), readers: admit.NewGate(ballotReaders), distant: newDistantBallots()}
+	s := &Intake{Config: config, queue: admit.NewQueue[*post](windowBytes), readers: admit.NewGate(ballotReaders), distant: newDistantBallots()}
+	s.queue.IsClear = s.hasAppliedAll
+	return s
+}
+
+func (s *Intake) hasAppliedAll() bool {
+	now := s.Health.Moment()
+	return now.Applied >= now.Commit
 }
 
 // Waiting returns how many posts wait for their turn at the log.

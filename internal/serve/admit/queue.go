@@ -27,6 +27,8 @@ const (
 	longestWait = 20 * time.Second
 	// firstFlight is how many items may be under way when none has finished lately.
 	firstFlight = 1024
+	// clearFlight takes its place while what comes after the queue has no backlog, so that a burst need not wait out several round trips.
+	clearFlight = 8192
 	// gatherTime is how long items gather after a batch that was not full, while any is under way. A signature costs less than half in company.
 	gatherTime = 5 * time.Millisecond
 )
@@ -36,6 +38,9 @@ const (
 // They also number at most firstFlight more than finished in the last second. So whatever comes
 // after the queue gets about a second's backlog, be it fast or slow, and the rest waits here.
 type Queue[T any] struct {
+	// IsClear, if set before any use, reports whether the items under way are only travelling, and none waits to be worked on.
+	IsClear func() bool
+
 	mu sync.Mutex
 	// ready wakes a worker when there may be an item to take.
 	ready    sync.Cond
@@ -205,7 +210,14 @@ func (q *Queue[T]) idle() bool {
 
 // open reports whether an item may be taken. The last one may overshoot the window, so none is too large to pass.
 func (q *Queue[T]) open() bool {
-	return q.room > 0 && !q.idle() && (q.underWay < firstFlight || q.underWay < firstFlight+int(q.pace.lately(time.Now())))
+	if q.room <= 0 || q.idle() {
+		return false
+	}
+	if q.underWay < firstFlight {
+		return true
+	}
+	ahead := q.underWay - int(q.pace.lately(time.Now()))
+	return ahead < firstFlight || ahead < clearFlight && q.IsClear != nil && q.IsClear()
 }
 
 // due reports whether a worker should take a batch now.

@@ -125,6 +125,19 @@ func TestAsManyAreUnderWayAsFinishInASecond(t *testing.T) {
 	})
 }
 
+func TestMoreGoAtOnceWhileNoneWaitsToBeWorkedOn(t *testing.T) {
+	q, isClear := NewQueue[int](1<<40), false
+	q.IsClear = func() bool { return isClear }
+	for i := range 2 * clearFlight {
+		q.Push(i, 1, Known, Source{})
+	}
+	behindABacklog := len(q.take(t.Context(), 1<<30))
+	isClear = true
+	if more := len(q.take(t.Context(), 1<<30)); behindABacklog != firstFlight || behindABacklog+more != clearFlight {
+		t.Errorf("%d went behind a backlog, and %d more without one", behindABacklog, more)
+	}
+}
+
 func TestItemsGatherOnlyWhileOthersAreUnderWayAndTheBatchIsNotFull(t *testing.T) {
 	const limit = 4
 	synctest.Test(t, func(t *testing.T) {
