@@ -63,6 +63,8 @@ type Config struct {
 	// ReadAhead, if set, does the part of the Machine's work on an entry that need not wait
 	// for earlier ones. It runs beside Apply and Restore, and on several entries at once.
 	ReadAhead func(Entry) any
+	// CheckAhead, if set, is given other keepers' proposals while the log stalls, several at once. It may do what saves work if they are committed.
+	CheckAhead func(data []byte)
 	// CheckProposal, if set, refuses data that the Machine could not bear to read. A message that holds such data is dropped.
 	CheckProposal func(data []byte) error
 	// Send carries a message to another keeper's Deliver, or drops it. It

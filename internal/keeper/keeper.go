@@ -287,7 +287,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		Keys: replicaKeys{k}, ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
 		Forkers: k.evidence.Named(evidence.TwoHistories), OnFork: k.reportFork,
 		FoundedOnRaft: setup.FoundedOnRaft(k.config.Genesis), RaftHasEnded: k.core.HasLeftRaft,
-		CheckProposal: ledger.CheckProposal, LaterVoters: func() []uint64 { return k.members.LaterVoters() },
+		CheckProposal: ledger.CheckProposal, CheckAhead: k.core.CheckAhead, LaterVoters: func() []uint64 { return k.members.LaterVoters() },
 	})
 	k.health = health.New(k.replica, k.core, k.latest, k.log)
 	k.feeder = &backups.Feeder{

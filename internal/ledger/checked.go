@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// mostChecked is more posts than a keeper has on their way to the log at once.
-	mostChecked = 1 << 15
+	// mostChecked is more posts than wait for the log while a leader is replaced.
+	mostChecked = 1 << 17
 	// mostCheckedNotes is two for each of 131,000 hosts. With more, some are checked again.
 	mostCheckedNotes = 1 << 18
 )

@@ -37,6 +37,8 @@ const (
 	omittedTicks      = 3 * second / 2
 	// An item is given up if one leader has had it for abandonTicks. No second keeper misses it then, or that leader would be gone.
 	abandonTicks = 15 * second
+	// The Machine may look at the pool once nothing has been committed for idleTicks, which is more than a commit among far keepers takes.
+	idleTicks = 4
 )
 
 // load is one keeper's part of the pool.
@@ -66,6 +68,8 @@ type pending struct {
 	remindedMs int64
 	// spread is since when the leader could order it: its arrival if it is small, and otherwise when a majority came to hold it.
 	spread *moment
+	// isPreviewed is set once previews has returned it.
+	isPreviewed bool
 }
 
 // dueSince takes an item that the leader has been reminded of.
@@ -203,6 +207,19 @@ func (n *Node) unlogged(kind ItemKind) (items []Item) {
 		}
 	}
 	return items
+}
+
+// previews returns some other keepers' batches, each once, while the log stalls and leaves the Machine idle.
+func (n *Node) previews(most int) (batches [][]byte) {
+	if n.ticks-n.view.committedTick < idleTicks || n.applying.applied < n.committed {
+		return nil
+	}
+	for _, p := range n.pool.items {
+		if len(batches) < most && p.Kind == Batch && p.from != n.self && !p.isPreviewed {
+			batches, p.isPreviewed = append(batches, p.Data), true
+		}
+	}
+	return batches
 }
 
 // remind tells the leader of the items that have waited long, since a faulty keeper may have kept them from it.

@@ -116,6 +116,7 @@ func (r *Runner) Run(parent context.Context) error { // guard: runner-run
 	group.Go(func() error { return r.writes.Serve(ctx, r.persist) })
 	group.Go(func() error { return r.readAhead(ctx, ahead) })
 	group.Go(func() error { return r.apply(ctx, ahead) })
+	group.Go(func() error { return r.checkAhead(ctx) })
 	group.Go(func() error {
 		return r.transfers.Serve(ctx, func(transfers []*Transfer) error {
 			for _, t := range transfers {
@@ -199,6 +200,23 @@ func (r *Runner) readAhead(ctx context.Context, ahead chan<- Task) error {
 		}
 		return nil
 	})
+}
+
+// checkAhead uses the time in which a leader is replaced, since the whole backlog is then committed at once.
+func (r *Runner) checkAhead(ctx context.Context) error {
+	for r.cfg.CheckAhead != nil && ctx.Err() == nil {
+		var batches [][]byte
+		r.with(func(n *Node) { batches = n.previews(tasksAhead) })
+		if len(batches) == 0 {
+			wake.Sleep(ctx, consensus.TickInterval, nil)
+		}
+		var checks sync.WaitGroup
+		for _, data := range batches {
+			checks.Go(func() { r.cfg.CheckAhead(data) })
+		}
+		checks.Wait()
+	}
+	return nil
 }
 
 func (r *Runner) apply(ctx context.Context, ahead <-chan Task) error {

@@ -65,6 +65,8 @@ type process struct {
 	inbox   *wake.Queue[func()]
 	ended   chan error
 	cancel  context.CancelFunc
+	// previews counts the batches that it has checked ahead.
+	previews atomic.Int32
 }
 
 func (p *process) stop() {
@@ -91,7 +93,8 @@ func (f *farm) start(id uint64, named []uint64, founds bool) *process {
 	}
 	p.Runner, err = NewRunner(consensus.Config{
 		ID: id, Members: named, Keys: keys(id), Log: log, Machine: p.machine,
-		ReadAhead: func(e consensus.Entry) any { return e.Index },
+		ReadAhead:  func(e consensus.Entry) any { return e.Index },
+		CheckAhead: func([]byte) { p.previews.Add(1) },
 		CheckProposal: func(data []byte) error {
 			return map[string]error{"unbearable": errMalformed}[string(data)]
 		},
@@ -193,6 +196,19 @@ func TestRunnerReplacesTheLeaderWithANewKeeper(t *testing.T) {
 		f.commit(newcomer, "after")
 		if s := newcomer.Status(); newcomer.machine.applied()[0] != "before" || !slices.Equal(s.Members, wanted.Voters) {
 			t.Errorf("the new keeper has %+v", s)
+		}
+	})
+}
+
+func TestABatchThatWaitsForANewLeaderIsCheckedAheadOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, all := newFarm(t, 1, 2, 3, 4)
+		leader := all[0].Status().Leader
+		proposer, other := all[leader%4], all[(leader+1)%4]
+		all[leader-1].stop()
+		f.commit(proposer, "waits")
+		if own, others := proposer.previews.Load(), other.previews.Load(); own != 0 || others != 1 {
+			t.Errorf("its keeper checked it %d times, and another %d times", own, others)
 		}
 	})
 }

@@ -161,14 +161,28 @@ func (c *Core) publish(change func(*state)) {
 	c.state.Store(&next)
 }
 
-// ReadAhead does the part of Apply that need not wait for earlier entries, and returns the entry's Read.
-// Many entries are read at once, so one that takes much memory is left to Apply.
-func (c *Core) ReadAhead(committed consensus.Entry) any {
+// isLight reports whether a batch takes little enough memory to be decoded beside many others.
+func isLight(data []byte) bool {
 	const room = bounded.Entry / 4
-	if room.Check(committed.Data, (*pb.Batch)(nil)) != nil {
+	return room.Check(data, (*pb.Batch)(nil)) == nil
+}
+
+// ReadAhead does the part of Apply that need not wait for earlier entries, and returns the entry's Read.
+func (c *Core) ReadAhead(committed consensus.Entry) any {
+	if !isLight(committed.Data) {
 		return nil
 	}
 	return c.View().Read(decodeEntry(committed))
+}
+
+// CheckAhead checks the claims and ballots of a batch that is not committed yet. The verifier remembers the valid signatures, and nothing else comes of it.
+func (c *Core) CheckAhead(data []byte) {
+	if !isLight(data) {
+		return
+	}
+	isOther := func(command *pb.Command) bool { return command.GetClaim() == nil && command.GetBallot() == nil }
+	commands := ledger.DecodeEntry(0, 0, data).GetBatch().GetCommands()
+	c.View().Verifier().VerifyAll(slices.DeleteFunc(commands, isOther))
 }
 
 // Apply takes the next committed entry, and answers the commands in it that

@@ -79,3 +79,20 @@ func TestOneFaultyKeepersHeavyEntriesAreDecodedOneAtATime(t *testing.T) {
 		t.Error("a full batch of ballots is not read ahead")
 	}
 }
+
+func TestABatchThatWasCheckedAheadIsSkippedOnlyIfAPostIsForged(t *testing.T) {
+	r := newRecord(t)
+	for _, forgeries := range []int{0, 1} {
+		k, claim := r.newCore(memdisk.New()), r.net.Hosts[0].Signer.Claim(&pb.Claim{Epoch: 2, Challenge: make([]byte, 32), Score: 1, Root: make([]byte, 32)})
+		claim.Score += uint64(forgeries)
+		batch := &pb.Batch{Version: protocol.Version, Keeper: 5, Commands: []*pb.Command{{Kind: &pb.Command_Claim{Claim: claim}}}}
+		get(0, ledgertest.Keeper(r.net.Operator.Network, 5).SignBatch(batch))
+		data := get(proto.Marshal(batch))
+		k.CheckAhead(data[1:])
+		k.CheckAhead(data)
+		get(0, k.Apply(consensus.Entry{Index: r.entries[0].GetIndex(), Stamp: r.entries[0].GetStamp(), Data: data}))
+		if len(*k.skips) != forgeries {
+			t.Errorf("with %d forged posts, the keeper skipped %v", forgeries, *k.skips)
+		}
+	}
+}
