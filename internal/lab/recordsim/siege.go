@@ -94,8 +94,9 @@ func (w *world) checkSiege() {
 			w.breaks(BoundedTime, "%v's record time is %d ms ahead", k, aheadMs)
 		}
 	}
-	leader := w.keepers[0].Leader()
-	isFollowed := func(k *keeper) bool { return k.Leader() == leader }
+	// A keeper that is a generation behind may name the same leader by chance, and has yet to pass through the views between.
+	leader, term := w.keepers[0].Leader(), w.keepers[0].Status().Term
+	isFollowed := func(k *keeper) bool { return k.Leader() == leader && k.Status().Term == term }
 	if w.soundLeader != 0 && leader != 0 && leader != w.soundLeader {
 		w.breaks(SoundLeadersStay, "keeper %d has taken the place of keeper %d%s", leader, w.soundLeader, w.describe())
 	}
