@@ -124,12 +124,12 @@ func floodAsFollower(t *testing.T) (isWhole bool) {
 	const batches, batchBytes, rationBytes, refillBytes = 39, 2 << 20, 64 << 20, 2 << 20
 	const viewsToItsTurn = 4
 	f := startOneFaulty(t)
-	first := f.Leader()
-	f.id = (first.GetKeeper()-1+viewsToItsTurn)%5 + 1
+	f.turns.Clear()
+	f.id = (f.Leader().GetKeeper()-1+viewsToItsTurn)%5 + 1
 	for i := range uint32(batches) {
 		f.propose(f.batch(rulingCommand(&pb.Ruling{Keeper: f.id, Claim: i, Clean: make([]byte, batchBytes)})))
 		size := f.loggedBytes(i)
-		if f.latestTerm() >= first.GetTerm()+viewsToItsTurn {
+		if _, hasCome := f.turns.Load(f.id); hasCome {
 			t.Logf("its turn came at batch %d", i)
 			return false
 		}
@@ -138,11 +138,4 @@ func floodAsFollower(t *testing.T) (isWhole bool) {
 		}
 	}
 	return true
-}
-
-func (f *oneFaulty) latestTerm() (term uint64) {
-	for _, runner := range f.runners.Range {
-		term = max(term, runner.(keeper.Replica).Status().Term)
-	}
-	return term
 }
