@@ -225,8 +225,8 @@ var scripts = map[string]string{
 
 // firstSeeds caught the bugs that take the longest search. The test logs each one's seed.
 var firstSeeds = map[string]int{
-	"pass-on-warrant": 300, "extent-is-lock": 214, "snapshot-keeps-state": 148, "ask-another": 145,
-	"empty-signs-nothing": 93, "base-is-highest-lock": 79, "pass-on-commit": 56, "lead-once-durable": 44,
+	"ask-another": 386, "pass-on-warrant": 305, "extent-is-lock": 261, "base-is-highest-lock": 253, "snapshot-keeps-state": 188, "links-lead-to-certificate": 182,
+	"snapshot-has-two-seals": 159, "lock-what-is-held": 140, "empty-signs-nothing": 109, "views-rise": 69, "pass-on-commit": 65, "lead-once-durable": 54,
 }
 
 // unitTested are the bugs that the tests of the package named catch. Most are hidden here by a second check in the engine.
