@@ -74,6 +74,13 @@ func (c *Client) Accounts(ctx context.Context, which *pb.ListAccountsRequest) ([
 	return all.GetAccounts(), err
 }
 
+// Bans returns the accounts that have a ban, in order of key.
+func (c *Client) Bans(ctx context.Context) ([]*pb.Account, error) {
+	accounts, err := c.Accounts(ctx, &pb.ListAccountsRequest{WithBan: true})
+	// A keeper of version 6 lists those with weight instead.
+	return slices.DeleteFunc(accounts, func(a *pb.Account) bool { return a.GetBan() == nil }), err
+}
+
 // AllAccounts is Accounts with the owner, if the request names one.
 // A list of earnings or addresses has keys, names, owners, addresses and payable amounts on which two keepers agree. So has one of all accounts, with their totals.
 func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {

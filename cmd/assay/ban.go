@@ -74,7 +74,7 @@ func labelOfKey(ctx context.Context, c *client.Client, key []byte) string {
 
 // printBansOf says how some accounts stand after an order.
 func printBansOf(cmd *cobra.Command, c *client.Client, accounts []*pb.Account) error {
-	all, err := operator.Bans(cmd.Context(), c)
+	all, err := c.Bans(cmd.Context())
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func bansCommand() *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		accounts, err := operator.Bans(cmd.Context(), c)
+		accounts, err := c.Bans(cmd.Context())
 		if err != nil {
 			return err
 		}

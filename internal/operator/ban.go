@@ -11,13 +11,6 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// Bans returns the accounts that have a ban, in order of key.
-func Bans(ctx context.Context, c *client.Client) ([]*pb.Account, error) {
-	accounts, err := c.Accounts(ctx, &pb.ListAccountsRequest{WithBan: true})
-	// A keeper of version 6 lists those with weight instead.
-	return slices.DeleteFunc(accounts, func(a *pb.Account) bool { return a.GetBan() == nil }), err
-}
-
 // Ban bans hosts or owners, given by name or key, and returns their accounts as they were.
 // Before it signs, it tells warn of each holder whom that leaves with over a third.
 func (o Operator) Ban(ctx context.Context, names []string, terms *pb.Ban, warn func(Holder)) ([]*pb.Account, error) {
@@ -94,7 +87,7 @@ func liftedBy(ctx context.Context, c *client.Client, banned []*pb.Account) ([]Ho
 	if err != nil {
 		return nil, err
 	}
-	earlier, err := Bans(ctx, c)
+	earlier, err := c.Bans(ctx)
 	if err != nil {
 		return nil, err
 	}

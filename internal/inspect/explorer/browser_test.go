@@ -196,6 +196,11 @@ func TestBrowserShowsANameThatIsMarkupAsText(t *testing.T) {
 const cutOff = `[...document.querySelectorAll("header *, main *")].filter(e => e instanceof HTMLElement && !e.closest(".axis, .square") &&
 	(e.getBoundingClientRect().right > innerWidth || e.clientWidth > 0 && e.scrollWidth > e.clientWidth + 1)).map(e => e.outerHTML.slice(0, 80))`
 
+// crowded lists the labels of an axis that run into the one before.
+const crowded = `[...document.querySelectorAll(".axis span + span")].filter(e => {
+	const box = label => { const text = new Range(); text.selectNodeContents(label); return text.getBoundingClientRect() }
+	return box(e).left < box(e.previousElementSibling).right }).map(e => e.outerHTML)`
+
 // unlabelled lists the values of lists whose column's title cannot be seen.
 const unlabelled = `[...document.querySelectorAll(".list td:not([colspan], .quiet)")].filter(e => e.innerText &&
 	e.closest("table").tHead.offsetHeight === 0 && getComputedStyle(e, "::before").content === "none").map(e => e.outerHTML)`
@@ -205,23 +210,24 @@ func TestBrowserCutsNothingOffAtAnyWidthInLightAndDark(t *testing.T) {
 	b := openTab(t, newSite(t, keepertest.Options{Hosts: 12}))
 	key := b.addHost(markup).Public()
 	b.playTroubled(12)
+	b.ban(markup, "host-3")
 	for _, screen := range []struct {
 		width              int64
 		scheme, background string
-	}{{360, "dark", "rgb(16, 20, 24)"}, {phoneWidth, "light", "rgb(244, 245, 242)"}, {1000, "light", "rgb(244, 245, 242)"}} {
+	}{{320, "dark", "rgb(16, 20, 24)"}, {phoneWidth, "light", "rgb(244, 245, 242)"}, {1000, "light", "rgb(244, 245, 242)"}} {
 		b.do(chromedp.EmulateViewport(screen.width, 740))
 		b.must(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
 			Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: screen.scheme}},
 		}))
 		for name, path := range map[string]string{
 			"live": "/", "epochs": "/epochs", "hosts": "/hosts", "escalated": "/epochs/1/hosts/host-1", "history": fmt.Sprintf("/hosts/%x", key),
-			"books": "/books", "ranking": "/ranking",
+			"books": "/books", "ranking": "/ranking", "bans": "/bans", "settled": "/epochs/1",
 			"keepers": "/keepers", "odds": "/odds?attacker=1", "not-found": "/epochs/9", "search": "/search?q=o",
 		} {
 			b.expect(path, map[bool]int{true: http.StatusNotFound, false: http.StatusOK}[name == "not-found"])
 			b.visit(path)
 			b.await("getComputedStyle(document.body).backgroundColor === %q", screen.background)
-			faults, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](cutOff+".concat("+unlabelled+")"))
+			faults, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](cutOff+".concat("+unlabelled+", "+crowded+")"))
 			if err != nil || len(faults) > 0 {
 				t.Errorf("%s at %d px: %q, %v", path, screen.width, faults, err)
 			}

@@ -72,6 +72,7 @@ func New(ctx context.Context, c *client.Client) *Explorer {
 		"/escalations":                    latestHosts("escalated"),
 		"/hosts/{host...}":                (*Explorer).history,
 		"/owners/{host}":                  (*Explorer).owner,
+		"/bans":                           (*Explorer).bans,
 		"/books":                          (*Explorer).books,
 		"/ranking":                        (*Explorer).latestRanking,
 		"/epochs/{epoch}/ranking":         (*Explorer).ranking,

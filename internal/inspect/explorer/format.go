@@ -27,7 +27,7 @@ var functions = template.FuncMap{
 	"settled": isSettled, "accepted": accepted, "refused": refused, "unresolved": unresolved, "phrases": phrases,
 	"outcome": explain.Outcome, "lineKind": explain.LineKind, "signed": signed, "isPayout": isPayout, "total": protocol.Total,
 	"classes": classesOf, "part": protocol.PartOf, "sealedClaims": protocol.SealedClaims,
-	"absence":   explain.Absence,
+	"absence": explain.Absence, "banTerms": protocol.BanTerms,
 	"pool":      func(e *pb.Epoch) string { return explain.Pool(rateOf(e)) },
 	"locked":    func(a *pb.Account) uint64 { return owner.Sum(a).Locked },
 	"list":      func(items ...any) []any { return items },

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -73,15 +74,18 @@ func (r *record) openEpochs(ctx context.Context, lone *pb.Epoch) []*pb.Epoch {
 	if s.lone == 0 {
 		return nil
 	}
-	all := []*pb.Epoch{lone}
-	r.isGainsaid(ctx, func(ctx context.Context, witness *client.Client) (bool, error) {
-		status, err := witness.GetStatus(ctx, new(pb.GetStatusRequest))
-		if status.GetEpoch() != nil {
-			all = append(all, status.GetEpoch())
-		}
-		return proto.Equal(status.GetEpoch(), lone), err
-	})
-	return all
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	theirs := make([]*pb.Epoch, len(s.witnesses))
+	var asking sync.WaitGroup
+	for i, witness := range s.witnesses {
+		asking.Go(func() {
+			status, _ := r.client.Via(witness).GetStatus(ctx, new(pb.GetStatusRequest)) // one that fails has no word
+			theirs[i] = status.GetEpoch()
+		})
+	}
+	asking.Wait()
+	return append([]*pb.Epoch{lone}, slices.DeleteFunc(theirs, func(e *pb.Epoch) bool { return e == nil })...)
 }
 
 // backed returns the furthest open epoch that two keepers have alike, if any, and the highest number that two have reached.

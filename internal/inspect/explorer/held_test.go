@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -135,4 +137,15 @@ func TestALoneKeeperThatLagsTakesNothingFromTheHeldEpoch(t *testing.T) {
 			t.Errorf("after a keeper showed %v, %d have passed, not %d", step.own, got, step.want)
 		}
 	}
+}
+
+func TestEveryWitnessIsAskedForTheOpenEpochThoughTheFirstAgrees(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	s := newSite(t, keepertest.Options{Keepers: 3})
+	s.x.record.source.Store(newSource(1, nil, []uint64{2, 3}))
+	s.Until("all three have given their word", func() bool {
+		words := s.x.record.openEpochs(t.Context(), s.Answer(1).GetEpoch())
+		return len(words) == 3 && proto.Equal(words[0], words[1])
+	})
 }

@@ -21,8 +21,10 @@ type historyView struct {
 	Key  []byte
 	// Account is nil without a quorum, and once the host's funds and weight are gone.
 	Account *pb.Account
-	Lines   []*pb.Line
-	Epochs  []pastEpoch
+	// Ban is its own or its owner's, in words.
+	Ban    string
+	Lines  []*pb.Line
+	Epochs []pastEpoch
 }
 
 // pastEpoch is a host's part in one epoch.
@@ -54,6 +56,9 @@ func (x *Explorer) history(ctx context.Context, r *http.Request) (page, error) {
 	switch {
 	case noAccount == nil:
 		view.Name = view.Account.GetName()
+		if view.Ban, err = x.record.describeBan(ctx, view.Account); err != nil {
+			return page{}, err
+		}
 	case pb.ReasonOf(noAccount) != pb.Reason_REASON_NOT_FOUND:
 		return page{}, noAccount
 	case len(view.Lines) > 0 || len(view.Epochs) > 0 || view.Older != "":
