@@ -206,28 +206,44 @@ func TestASurvivorBringsTheOrdersThatASingleCopyLacks(t *testing.T) {
 	}
 }
 
-func TestASurvivorBringsTheEpochsThatItMovedToABucket(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
+// newBucket returns the URL of an empty bucket.
+func newBucket(t *testing.T) string {
 	server := httptest.NewServer(new(buckettest.Server))
 	t.Cleanup(server.Close)
 	place, err := buckettest.Place(t.TempDir(), server.URL, "assay/epochs")
 	noError(t, err)
+	return place
+}
+
+// withBucket returns a keeper that moves its old epochs to a bucket, with its data folder and the bucket's URL.
+func withBucket(t *testing.T) (_ *keepertest.Cluster, data, place string) {
+	place = newBucket(t)
 	c, data := withDataOnDisk(t, 1, func(config *keeper.Config) {
 		own, err := openBucket(t.Context(), "bucket", place)
 		noError(t, err)
 		config.Bucket, config.KeepOpenings = keeper.BucketConfig{Bucket: own, Claim: backup.Claim}, 1
 	})
-	folder := filepath.Join(t.TempDir(), "backup")
-	expectOn(t, c, keeperCommand(), 0, "holds 0 settled", "backup", "--data", data, folder)
-	for range 3 {
-		c.Play()
-	}
+	return c, data, place
+}
+
+func awaitFirstEpochMoved(t *testing.T, c *keepertest.Cluster, data string) {
 	epochs, err := disk.OS(filepath.Join(data, setup.ArchiveFolder))
 	noError(t, err)
 	c.Until("epoch 1 has left the disk", func() bool {
 		return shelf.New(epochs, nil).Fingerprint(archive.File{Epoch: 1, Part: archive.Index}) != nil
 	})
+}
+
+func TestASurvivorBringsTheEpochsThatItMovedToABucket(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c, data, place := withBucket(t)
+	folder := filepath.Join(t.TempDir(), "backup")
+	expectOn(t, c, keeperCommand(), 0, "holds 0 settled", "backup", "--data", data, folder)
+	for range 3 {
+		c.Play()
+	}
+	awaitFirstEpochMoved(t, c, data)
 	c.Stop(1)
 	found := func(flags ...string) (string, error) {
 		return outputOf(initCommand(), append(flags, "--dir", t.TempDir(), "--force", "--from-backup", folder, "--survivor", data, "--deal", "127.0.0.1:7410")...)
@@ -243,10 +259,7 @@ func TestASurvivorBringsTheEpochsThatItMovedToABucket(t *testing.T) {
 func TestARestoreMovesOldEpochsToTheKeepersBucket(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	server := httptest.NewServer(new(buckettest.Server))
-	t.Cleanup(server.Close)
-	place, err := buckettest.Place(t.TempDir(), server.URL, "assay/epochs")
-	noError(t, err)
+	place := newBucket(t)
 	var keys string
 	c, data := withDataOnDisk(t, 1, func(config *keeper.Config) { keys = string(config.Keys) })
 	for range 4 {

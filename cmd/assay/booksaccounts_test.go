@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/big"
-	"net/http/httptest"
-	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,14 +13,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/inspect/period"
 	"kestrelgrid.example/assay/internal/inspect/results"
-	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/operator/backup"
-	"kestrelgrid.example/assay/internal/setup"
-	"kestrelgrid.example/assay/internal/storage/archive"
-	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
-	"kestrelgrid.example/assay/internal/storage/disk"
-	"kestrelgrid.example/assay/internal/storage/shelf"
 	"kestrelgrid.example/assay/internal/support/paging"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -99,15 +90,7 @@ func skipTo(c *keepertest.Cluster, at time.Time) {
 func TestMonthsAddUpAcrossABucket(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	server := httptest.NewServer(new(buckettest.Server))
-	t.Cleanup(server.Close)
-	place, err := buckettest.Place(t.TempDir(), server.URL, "assay/epochs")
-	noError(t, err)
-	c, data := withDataOnDisk(t, 1, func(config *keeper.Config) {
-		own, err := openBucket(t.Context(), "bucket", place)
-		noError(t, err)
-		config.Bucket, config.KeepOpenings = keeper.BucketConfig{Bucket: own, Claim: backup.Claim}, 1
-	})
+	c, data, _ := withBucket(t)
 	transfer := func(id string, transfers ...*pb.Transfer) {
 		order := c.Operator.Order(&pb.Order{Id: id, Epoch: c.Epoch().GetNumber(), Transfers: transfers})
 		_, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: order})
@@ -128,11 +111,7 @@ func TestMonthsAddUpAcrossABucket(t *testing.T) {
 	transfer("late", &pb.Transfer{Host: c.Hosts[1].Public(), Debit: 55})
 	c.Play()
 	c.Play()
-	files, err := disk.OS(filepath.Join(data, setup.ArchiveFolder))
-	noError(t, err)
-	c.Until("epoch 1 has left the disk", func() bool {
-		return shelf.New(files, nil).Fingerprint(archive.File{Epoch: 1, Part: archive.Index}) != nil
-	})
+	awaitFirstEpochMoved(t, c, data)
 
 	one, two := accountBooks(t, c, "--month", first), accountBooks(t, c, "--month", second)
 	if len(one) != 6 || len(two) != 5 || one[0].LastEpoch != 2 || two[0].FirstEpoch != 3 || two[0].LastEpoch != 4 || fmt.Sprint(one) != fmt.Sprint(soFar) {
