@@ -40,16 +40,26 @@ func (m *market) age(last uint64) (whole []uint64) {
 			whole = append(whole, epoch)
 		}
 	}
+	ending := must(setup.ReadSettled(m.layout.Data(1)))
+	expect(ending.GetFactCount() == facts, ending.GetFactCount())
+	ending.Epoch, ending.FactCount = last+1, last*facts
+	var lastRecord []*pb.ExportResponse
+	if *month {
+		lastRecord = m.closeBooks(ending, last)
+	}
 	const writers = 8
 	each(writers, func(writer int) {
 		copier := newCopier(rows, facts)
 		for epoch := uint64(writer) + 2; epoch <= last; epoch += writers {
 			earlier, isWhole := slices.BinarySearch(whole, epoch)
+			if epoch == last {
+				copier.record = lastRecord
+			}
 			copier.write(store, epoch, isWhole, uint64(earlier))
 		}
 	})
 	check(store.Prune(math.MaxUint64))
-	advanceCheckpoint(data, must(setup.ReadSettled(m.layout.Data(1))), last, facts)
+	check(engine.ReplaceState(data.Log, must(proto.Marshal(ending))))
 	check(data.Log.Close())
 
 	var size int64
@@ -78,6 +88,8 @@ type copier struct {
 	packing archive.Packing
 	// earlier is how many epochs' gains have been added to the decoded balances.
 	earlier uint64
+	// record is what the next copy has in its record.
+	record []*pb.ExportResponse
 }
 
 func newCopier(rows []archive.Row, facts uint64) copier {
@@ -107,7 +119,7 @@ func (c *copier) write(store *archive.Archive, epoch uint64, whole bool, earlier
 		if section == 'l' || !whole && section != 'e' && section != 'f' && section != 'p' {
 			continue
 		}
-		if section == 'n' && c.rows[i-1].Key[0] != 'n' {
+		if section == 'n' && c.rows[i-1].Key[0] != 'n' && !*month {
 			putIdleLine(w, epoch)
 		}
 		switch value := c.decoded[i].(type) {
@@ -133,12 +145,8 @@ func (c *copier) write(store *archive.Archive, epoch uint64, whole bool, earlier
 	if whole {
 		c.earlier = earlier
 	}
+	for _, item := range c.record {
+		check(w.Append(archive.Record, must(proto.Marshal(item))))
+	}
 	check(w.Commit())
-}
-
-// advanceCheckpoint has the log start from the checkpoint that follows epoch last.
-func advanceCheckpoint(data *setup.Data, checkpoint *pb.Checkpoint, last, facts uint64) {
-	expect(checkpoint.GetFactCount() == facts, checkpoint.GetFactCount())
-	checkpoint.Epoch, checkpoint.FactCount = last+1, last*facts
-	check(engine.ReplaceState(data.Log, must(proto.Marshal(checkpoint))))
 }

@@ -4,31 +4,30 @@ package main
 
 import (
 	"bytes"
-	"math/big"
+	"encoding/csv"
+	"fmt"
+	"os"
 	"os/exec"
+	"slices"
 	"syscall"
+	"time"
 
 	"kestrelgrid.example/assay/internal/inspect/period"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // monthEpochs is 31 days of the default period.
 const monthEpochs = 1488
 
-// timeMonth times the two parts of `assay books --month`. Copies of an epoch have no checkpoints,
-// so the command runs on one real epoch, and its sums of lines on a month of copies.
+// timeMonth times `assay books --month` on one real epoch and its copies, which all have its time of settlement.
 func timeMonth(dir string, results *table) {
 	results.column("a month")
 	m := found(dir, int(*yearHosts), results)
 	defer m.stop()
 	m.play(func() {})
-	m.once("`books --csv`, one epoch", func() {
-		cmd := exec.Command(*assay, "books", "--csv", "--network", m.layout.Network())
-		expect(bytes.Count(must(cmd.Output()), []byte("\n")) == len(m.hosts)+1, "a row for each host")
-		m.note("that command's peak resident", "%d MB", cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss/1e3)
-	})
-	source := period.Keepers{Client: m.client}
-	one := must(source.SumLines(ctx, 1, 1, func(uint64) {}))
+	one := must(period.Close(ctx, period.Keepers{Client: m.client}, 1, 1, func(uint64) {}))
 	m.stop()
 	m.age(monthEpochs)
 	m.start()
@@ -40,13 +39,34 @@ func timeMonth(dir string, results *table) {
 	}
 	for _, run := range []string{"first", "second", "third"} {
 		m.evict()
-		m.once("the sums of 1,488 epochs, cold, "+run, func() {
-			all := must(source.SumLines(ctx, 1, monthEpochs, func(uint64) {}))
-			for key, sums := range one {
-				want := new(big.Int).Mul(sums.Of(pb.LineKind_LINE_KIND_REWARD), big.NewInt(monthEpochs))
-				expect(want.Sign() > 0 && all[key].Of(pb.LineKind_LINE_KIND_REWARD).Cmp(want) == 0, key)
-			}
+		cmd := exec.Command(*assay, "books", "--month", time.UnixMilli(one.Stamp).UTC().Format("2006-01"), "--csv", "--network", m.layout.Network())
+		cmd.Stderr = os.Stderr
+		m.once("`books --month --csv`, cold, "+run, func() {
+			expectMonthOf(one, must(csv.NewReader(bytes.NewReader(must(cmd.Output()))).ReadAll()))
+			// Linux counts what this program held when it started the command.
+			m.note("a bound on its peak resident, "+run, "%d MB", cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss/1e3)
 		})
 	}
 	m.note("the keeper's peak resident", "%d MB", m.stop())
+}
+
+func expectMonthOf(one *period.Books, rows [][]string) {
+	expect(len(rows) == len(one.Accounts)+1, len(rows))
+	rewards := slices.Index(rows[0], "rewards")
+	for i, a := range one.Accounts {
+		want := must(a.Rewards.Int64()) * monthEpochs
+		expect(want > 0 && rows[i+1][rewards] == fmt.Sprint(want), rows[i+1])
+	}
+}
+
+// closeBooks adds the copies' pay to the ending of epoch 1, and returns a record for the last copy that ends with it.
+func (m *market) closeBooks(ending *pb.Checkpoint, last uint64) []*pb.ExportResponse {
+	genesis := must(setup.LoadGenesis(m.layout.Genesis(), m.client.Network()))
+	for _, a := range ending.GetAccounts() {
+		a.Balance += (last - 1) * (protocol.Total(a) - funds)
+		a.Earnings *= last
+	}
+	ending.Totals.Rewarded *= last
+	ending.Totals.Fees *= last
+	return []*pb.ExportResponse{{Item: &pb.ExportResponse_Before{Before: genesis}}, {Item: &pb.ExportResponse_After{After: ending}}}
 }
