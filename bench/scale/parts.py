@@ -53,6 +53,8 @@ class Machine:
         self.swarms: dict[str, list[Process]] = {}
         self.figures: dict[str, Sample] = {name: {} for name in self.mine}
         self.lost_keepers = {i + 1: address for i, address in enumerate(plan["keepers"]) if f"keeper-{i + 1}" in args.lose}
+        if args.faulty:
+            os.environ["PLANTED_FAULT"] = args.faulty
         LOGS.mkdir()
         threading.Thread(target=self.watch_machine, daemon=True).start()
 
@@ -300,6 +302,8 @@ class Machine:
         print("played, so the other machines are free", flush=True)
         for file in Path("net/history").iterdir():
             shutil.move(file, drop.FOLDER)
+        if self.args.faulty:
+            (drop.FOLDER / "faulty.jsonl").write_text(json.dumps({"fault": {"what": self.args.faulty, "faultyKeeper": 1}}) + "\n")
         began = time.time()
         with open(self.args.out / "timeline.csv", "wb") as timeline, subprocess.Popen(["./timeline", drop.FOLDER], stdout=timeline):
             checked = subprocess.run(["./assay", "check", str(drop.FOLDER), "--json"], stdout=subprocess.PIPE)

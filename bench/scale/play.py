@@ -131,6 +131,7 @@ def main() -> None:
     r.add_argument("--swarm-flags", default="", help="more flags for each swarm, as in --swarm-flags=--work-from-arrival")
     r.add_argument("--lose", type=machines, default=[], help="freeze this site for good, as in keeper-1..2,relay-1..4; one of its keepers is made the leader")
     r.add_argument("--kill", type=machines, default=[], help="kill these and start them again: leader, relay (the first), or as in keeper-1..2,relay-1..4")
+    r.add_argument("--faulty", metavar="FAULT", help='give keeper 1 of a faulty build this fault, such as "forger"')
     r.add_argument("--kill-after", type=float, default=1, help="seconds from the seal to the kill or the loss")
     r.add_argument("--down", type=float, default=2, help="seconds from the kill to the restart")
     r.add_argument("--patience", type=float, default=1800, help="seconds after which the run is given up")

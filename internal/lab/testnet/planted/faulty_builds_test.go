@@ -1,7 +1,9 @@
 package planted
 
 import (
+	"cmp"
 	_ "embed"
+	"flag"
 	"testing"
 
 	bt "kestrelgrid.example/assay/internal/lab/buildtest"
@@ -41,8 +43,10 @@ var faultyBuild = []bt.Mutation{
 	bt.Before("stamp-by-agreed-time", `if inject.Is("false clock") && $recv.committed > firstFalseEntry { now += 3_600_000 }`),
 }
 
+var overlayFolder = flag.String("overlay-into", "", "keep the faulty build's overlay in this `folder`, as bench/scale needs it")
+
 func TestTheFaultyBuildFitsTheCode(t *testing.T) {
-	if _, err := bt.Overlay(t.TempDir(), faultyBuild...); err != nil {
+	if _, err := bt.Overlay(cmp.Or(*overlayFolder, t.TempDir()), faultyBuild...); err != nil {
 		t.Error(err)
 	}
 }
