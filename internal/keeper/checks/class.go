@@ -19,8 +19,8 @@ const (
 	leastGapAClaim, mostGapAClaim = 2 * time.Microsecond, 20 * time.Microsecond
 	// One part in slackParts of the time since the seed is a delay that no verdict notices.
 	slackParts = 128
-	// A survey may also wait for one part in backlogParts of the work that is queued.
-	backlogParts = 32
+	// With much in the queue, nothing that a survey finds could begin soon. It then waits for one part in backlogParts of that work.
+	backlogParts, longestBacklogGap = 16, time.Second
 )
 
 // Slack returns how long a keeper may put off a survey or a batch, to have fewer of them. journal/slack.md has the gain.
@@ -85,7 +85,6 @@ type epoch struct {
 	// errands has the jobs that checkers have been given, oldest first.
 	errands []*errand
 
-	nextSurvey time.Duration
 	// idleAt is the entry at which a survey found no opened claim to follow, or 0.
 	idleAt uint64
 	// sampleTime is how long a sample has lately taken one worker. It is 0 until one has run.
@@ -150,7 +149,7 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew, hasRoom b
 	if e.idleAt == view.Index() {
 		return p.takeSpotsAhead(view, now, crew), 0
 	}
-	for now.Now >= e.nextSurvey {
+	for e.untilSurvey(now.Now) <= 0 {
 		if e.survey.isMoving(now.Now) {
 			if job := p.takeJob(view, now.Now, crew); job != nil {
 				return job, leastSurveyGap
@@ -171,7 +170,7 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew, hasRoom b
 	if job == nil {
 		job = p.takeSpotsAhead(view, now, crew)
 	}
-	return job, e.nextSurvey - now.Now
+	return job, max(e.untilSurvey(now.Now), time.Nanosecond)
 }
 
 // surveyMeanwhile looks at one slice if that is due, and returns how long the next can wait.
@@ -180,17 +179,21 @@ func (p *classPlanner) surveyMeanwhile(view *ledger.View, now Moment) (wait time
 	if e.idleAt == view.Index() {
 		return 0
 	}
-	if now.Now >= e.nextSurvey {
+	if e.untilSurvey(now.Now) <= 0 {
 		p.surveySome(view, now)
 	}
-	return max(e.nextSurvey-now.Now, time.Nanosecond)
+	return max(e.untilSurvey(now.Now), time.Nanosecond)
 }
 
-func (e *epoch) surveyGap(now time.Duration) time.Duration {
-	claims := time.Duration(len(e.pending))
-	// With much in the queue, nothing that a survey finds could begin soon.
-	backlog := time.Duration(len(e.queue)) * e.usualSampleTime() / time.Duration(e.workers)
-	return leastSurveyGap + min(max(Slack(now-e.seedSeen)+backlog/backlogParts, claims*leastGapAClaim), claims*mostGapAClaim)
+// untilSurvey returns how long the next slice of a survey can wait, which is 0 or less if it is due.
+func (e *epoch) untilSurvey(now time.Duration) time.Duration {
+	s, claims := &e.survey, time.Duration(len(e.pending))
+	if s.looked > 0 || !s.hasEnded {
+		return 0
+	}
+	gap := min(max(Slack(s.movedAt-e.seedSeen), claims*leastGapAClaim), claims*mostGapAClaim)
+	backlog := time.Duration(len(e.queue)-s.unhurried) * e.usualSampleTime() / time.Duration(e.workers)
+	return s.movedAt + leastSurveyGap + max(gap, min(backlog/backlogParts, longestBacklogGap)) - now
 }
 
 // seedTime returns the latest time at which the seed can have come. A keeper that has restarted sees it long after.

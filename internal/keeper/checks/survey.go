@@ -52,8 +52,10 @@ type survey struct {
 	movedAt time.Duration
 	// found has the tasks by kind and by their due, each list in order of claim.
 	found [takenOverLater + 1][puzzle.Samples + 1][]task
-	// queued is the last one's whole queue, whose memory the next takes.
-	queued []task
+	// hasEnded is set once one has. queued is its whole queue, of which the last unhurried are left to others for now.
+	hasEnded  bool
+	queued    []task
+	unhurried int
 	// idleAt and unprepared become the epoch's.
 	idleAt     uint64
 	unprepared int
@@ -99,7 +101,6 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 	e.endSurvey(view)
 	p.callSecondCommittees(view, now)
 	e.followTurnout(now)
-	e.nextSurvey = now.Now + e.surveyGap(now.Now)
 }
 
 func (e *epoch) endSurvey(view *ledger.View) {
@@ -110,11 +111,14 @@ func (e *epoch) endSurvey(view *ledger.View) {
 		e.idleAt = 0
 	}
 	e.allowance = e.samplesToSpare(view.Summary().GetCounts()) / max(len(e.pending), 1)
-	s.queued = s.queued[:0]
+	s.hasEnded, s.queued, s.unhurried = true, s.queued[:0], 0
 	for kind := range s.found {
 		first := len(s.queued)
 		for due, tasks := range &s.found[kind] {
 			s.queued, s.found[kind][due] = append(s.queued, tasks...), tasks[:0]
+		}
+		if kind >= called {
+			s.unhurried += len(s.queued) - first
 		}
 		if kind >= takenOver {
 			slices.Reverse(s.queued[first:]) // their own keepers work from the other end
