@@ -1,6 +1,7 @@
 package checks
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -223,5 +224,25 @@ func TestKeepersLeaveToSecondCommitteesWhatLateVotersBringInReach(t *testing.T) 
 	}
 	if 2*w.counts().GetCalled() < hosts || len(w.ran) == before {
 		t.Errorf("keepers ran %d tasks: {%v}", len(w.ran)-before, w.counts())
+	}
+}
+
+func TestFreeKeepersTakeOverWhileSecondVotesPourIn(t *testing.T) {
+	testmode.Full(t)
+	const hosts, silent = 400, 100
+	w := newWorld(t, 4, equalWeights(hosts), 0)
+	w.sampleTime, w.keepers[0].slowdown = 2*ms, 20
+	w.open(w.Hosts)
+	w.vote(w.Hosts[silent:], protocol.FirstRound, 500*ms, 600*ms)
+	for w.counts().GetCalled() == 0 && w.now < 5*time.Second {
+		w.step()
+	}
+	// By then the slow keeper's samples are overdue, and the others have done their own.
+	from, to := w.now+1200*ms, w.now+1500*ms
+	w.vote(w.Hosts[silent:], protocol.SecondRound, from, to)
+	w.runTo(to)
+	takesOver := func(r run) bool { return r.kind >= takenOver && from+20*ms < r.at }
+	if !slices.ContainsFunc(w.ran, takesOver) {
+		t.Errorf("no sample was taken over among the votes: {%v}", w.counts())
 	}
 }

@@ -69,14 +69,19 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew)
 	var tasks []task
 	for room > 0 && len(e.queue) > 0 {
 		head := &e.queue[0]
-		// Votes that queue for this keeper will cover these samples, and would only wait for the cores that ran them.
-		if head.kind == called && now < e.busyUntil {
-			break
-		}
 		if head.kind >= takenOver && e.rulingsAreSlow(now) {
 			break
 		}
-		c, cover := &e.claims[head.claim], view.Cover(head.claim, p.config.Keeper)
+		c := &e.claims[head.claim]
+		// Votes that queue for this keeper will cover these samples. The next survey finds those that are left.
+		if head.kind >= called && now < e.busyUntil {
+			head.samples = head.samples.Without(c.reach)
+		}
+		if head.samples.Empty() {
+			e.queue = e.queue[1:]
+			continue
+		}
+		cover := view.Cover(head.claim, p.config.Keeper)
 		head.samples = c.worthRunning(head.samples, cover, now).Without(c.running)
 		taken := *head
 		taken.disputed, taken.spoken = cover.Disputed, cover.Disputed.Without(cover.Awaited)

@@ -180,10 +180,10 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	if samples.Empty() {
 		return
 	}
-	own, left := p.share(view, now.Live, index, cover, samples, now.Now-c.dueSince)
-	if c.called && !own.Without(e.spot).Without(c.reach).Empty() {
+	if c.called && !samples.Without(e.spot).Without(c.reach).Empty() {
 		e.foreseeReach(view, index)
 	}
+	own, left := p.share(view, now.Live, index, cover, samples, now.Now-c.dueSince)
 	t := task{claim: index, kind: newcomer, due: uint8(due.Len())}
 	if isKnown {
 		t.kind = knownHost
