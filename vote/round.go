@@ -121,18 +121,24 @@ func Covered(valid []uint64, listed, spot Samples) Samples {
 	return covered
 }
 
-// SecondLacks returns the most votes that a second committee still lacks on any of some samples.
-func SecondLacks(valid []uint64, among Samples) (most int) {
+// SecondThinnest is Thinnest for a second committee. From counts in the samples at which slots' windows begin, as SecondStart does.
+func SecondThinnest(valid []uint64, among Samples) (from, lacking int) {
 	for sample := range among.Each() {
-		most = max(most, SecondNeed-secondVotesOn(valid, sample))
+		if lacks := SecondNeed - secondVotesOn(valid, sample); lacks > lacking {
+			from, lacking = (sample+puzzle.Samples-SecondWindow+1)%puzzle.Samples, lacks
+		}
 	}
-	return most
+	return from, lacking
 }
+
+// SecondStart returns the sample at which the window of a second committee's position begins.
+func SecondStart(position uint16) uint16 { return position / secondSlotsASample }
 
 func secondVotesOn(valid []uint64, sample int) int {
 	from := (sample + puzzle.Samples - SecondWindow + 1) % puzzle.Samples * secondSlotsASample
-	word, shift := from/64, from%64
-	return bits.OnesCount64(valid[word]>>shift | valid[(word+1)%len(valid)]<<(64-shift))
+	const words = committee.SecondSlots / 64
+	word, shift := uint(from)/64, uint(from)%64
+	return bits.OnesCount64(valid[word]>>shift | valid[(word+1)%words]<<(64-shift))
 }
 
 // coveredByFirst counts, for all samples at once, the slots that have not voted valid.

@@ -53,14 +53,12 @@ func Opened(opened []byte) *Outputs {
 	return o
 }
 
-// appendTo adds the outputs of some samples in rising order, one run of neighbours at a time.
+// appendTo adds the outputs of some samples in rising order.
 func (o *Outputs) appendTo(to []byte, samples Samples) []byte {
 	for half, word := range [...]uint64{samples.low, samples.high} {
-		for word != 0 {
-			skipped := bits.TrailingZeros64(word)
-			first, count := 64*half+skipped, bits.TrailingZeros64(^(word >> skipped))
-			to = append(to, o[first*puzzle.ShortSize:(first+count)*puzzle.ShortSize]...)
-			word &^= (1<<count - 1) << skipped
+		for ; word != 0; word &= word - 1 {
+			sample := 64*half + bits.TrailingZeros64(word)
+			to = binary.LittleEndian.AppendUint32(to, binary.LittleEndian.Uint32(o.At(sample)))
 		}
 	}
 	return to

@@ -5,6 +5,7 @@ import (
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // Counting is the part of an entry that must wait for those before it. Reading leaves it one bit to set for each vote.
@@ -41,7 +42,7 @@ func (s *View) countVotes(b *Ballot) (counted int) {
 		}
 		counted++
 		marked += v.oneIfMarked()
-		if first && patience[v.claim()].spend(v.position()) || !first && s.spendSecond(v.claim()) {
+		if first && patience[v.claim()].spend(v.position(), vote.Window) || !first && s.secondPatience[v.claim()].spend(vote.SecondStart(v.position()), vote.SecondWindow) {
 			s.touch(v.claim())
 		}
 	}
@@ -82,7 +83,7 @@ func (s *View) countUnusual(b *Ballot, i int) {
 
 // touch has a claim reviewed at the end of the entry.
 func (c *Court) touch(claim uint32) {
-	c.patience[claim] = mostPatience
+	c.patience[claim], c.secondPatience[claim] = mostPatience, mostPatience
 	c.touched = append(c.touched, claim)
 }
 

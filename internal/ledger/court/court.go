@@ -70,8 +70,7 @@ type Court struct {
 	summons    []summons
 	secondCast []secondBits
 	// patience and secondPatience are for Apply alone.
-	patience       []patience
-	secondPatience []uint8
+	patience, secondPatience []patience
 	// opened has a claim's bit set after its openedAt.
 	opened flags
 	// keys has each validator's key for the first round.
@@ -106,7 +105,7 @@ func New(config Config) *Court {
 		outputsTaken:   make([]atomic.Bool, claims),
 		cast:           makeWritten[firstBits](claims),
 		patience:       slices.Repeat([]patience{mostPatience}, claims),
-		secondPatience: make([]uint8, claims),
+		secondPatience: slices.Repeat([]patience{mostPatience}, claims),
 		statuses:       makeWritten[atomic.Pointer[status]](claims),
 		summons:        make([]summons, claims),
 		secondCast:     make([]secondBits, claims),

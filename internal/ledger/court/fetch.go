@@ -1,7 +1,6 @@
 package court
 
 import (
-	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/support/prefetch"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -31,10 +30,9 @@ func (c *Court) fetchBrief(claim, round uint32) {
 
 // fetchForSecondMarks is fetchForMarks for the second round.
 func (c *Court) fetchForSecondMarks(b *Ballot) {
-	const slotsASample = committee.SecondSlots / puzzle.Samples
 	for i, v := range b.read {
 		if b.fates[i] == pb.Fate_FATE_COUNTED && c.IsOpened(v.claim()) {
-			fetchWindow(c.dockets[v.claim()].outputs, uint(v.position())/slotsASample, vote.SecondWindow)
+			fetchWindow(c.dockets[v.claim()].outputs, uint(vote.SecondStart(v.position())), vote.SecondWindow)
 		}
 	}
 }

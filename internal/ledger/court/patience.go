@@ -12,7 +12,7 @@ import (
 type patience struct {
 	// votes is never 0.
 	votes uint8
-	// from is the first of the vote.Window positions whose votes are counted, or anyPosition.
+	// from is the first sample at which the windows begin whose votes are counted, or anyPosition.
 	from uint8
 }
 
@@ -23,11 +23,11 @@ var mostPatience = patienceOf(math.MaxUint8)
 
 func patienceOf(votes int) patience { return patience{uint8(max(votes, 1)), anyPosition} }
 
-// spend counts a vote, and reports whether it was the last. It has no branch, since none could be predicted.
-func (p *patience) spend(position uint16) (spent bool) {
-	distance := (uint8(position) - p.from) % committee.Slots
+// spend counts a vote whose window begins at a sample, and reports whether it was the last. It has no branch, since none could be predicted.
+func (p *patience) spend(start uint16, window uint8) (spent bool) {
+	distance := (uint8(start) - p.from) % committee.Slots
 	const topBit = 7 // which anyPosition has, and so has a difference below 0
-	p.votes -= (distance - vote.Window | p.from) >> topBit
+	p.votes -= (distance - window | p.from) >> topBit
 	return p.votes == 0
 }
 
@@ -49,24 +49,19 @@ func (o *outlook) patience(first panel, by *covering) patience {
 	return patience{uint8(max(lacking, 1)), uint8(from)}
 }
 
-// secondPatience returns a number of second votes, such that fewer leave some sample uncovered while no first vote comes.
-func (o *outlook) secondPatience(by *covering) uint8 {
+// secondPatience returns the second votes without which some sample stays uncovered, while no first vote comes.
+func (o *outlook) secondPatience(by *covering) patience {
 	if o.second == nil || o.votesToCover(by.spot) == math.MaxUint8 {
-		return math.MaxUint8
+		return mostPatience
 	}
 	valid := o.second.panel().validWords(by)
-	return uint8(max(vote.SecondLacks(valid[:], o.uncovered), 1))
+	from, lacking := vote.SecondThinnest(valid[:], o.uncovered)
+	return patience{uint8(max(lacking, 1)), uint8(from)}
 }
 
 func (s *View) setPatience(claim uint32, o *outlook) {
 	by := s.coveringOf(claim)
 	s.patience[claim], s.secondPatience[claim] = o.patience(s.firstPanel(claim), by), o.secondPatience(by)
-}
-
-// spendSecond is patience.spend for a vote of the second round. The count wraps around until the claim is reviewed.
-func (c *Court) spendSecond(claim uint32) (spent bool) {
-	c.secondPatience[claim]--
-	return c.secondPatience[claim] == 0
 }
 
 // votesToCover returns a number of first votes, such that fewer leave some sample uncovered.
