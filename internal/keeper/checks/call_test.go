@@ -240,7 +240,7 @@ func TestFreeKeepersTakeOverWhileSecondVotesPourIn(t *testing.T) {
 	// By then the slow keeper's samples are overdue, and the others have done their own.
 	from, to := w.now+1200*ms, w.now+1500*ms
 	w.vote(w.Hosts[silent:], protocol.SecondRound, from, to)
-	w.runTo(to)
+	w.runTo((from + to) / 2)
 	takesOver := func(r run) bool { return r.kind >= takenOver && from+20*ms < r.at }
 	if !slices.ContainsFunc(w.ran, takesOver) {
 		t.Errorf("no sample was taken over among the votes: {%v}", w.counts())
