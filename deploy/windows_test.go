@@ -119,6 +119,7 @@ func playWindowsHost(t *testing.T, w *wine) {
 	get(c.AsOperator().Transfer(t.Context(), "deposit", []csvfile.Amount{{Key: key[:], Name: "rig", Amount: 1 << 40}}, operator.Credit))
 	c.UseModule(wasmtest.Mix())
 	w.write("mix.wasm", string(wasmtest.Mix()))
+	w.write("job.txt", "")
 	w.write("job.cmd", "@echo %1>>job.txt\r\n")
 
 	startHost := func(maxScore uint64) (kill func(), log func() string) {
@@ -159,12 +160,10 @@ func playWindowsHost(t *testing.T, w *wine) {
 	}
 
 	// With no limit, it keeps the customer's job paused until it is killed.
+	job := func() string { return readText(filepath.Join(w.drive, "job.txt")) }
+	earlier := len(job())
 	kill, _ := startHost(puzzle.MaxScore)
-	for _, word := range []string{"paused", "resumed"} {
-		until(t, "the job is "+word, func() bool {
-			said, _ := os.ReadFile(filepath.Join(w.drive, "job.txt"))
-			return strings.HasSuffix(string(said), word+"\r\n")
-		})
-		kill()
-	}
+	until(t, "the job is paused", func() bool { return strings.Contains(job()[earlier:], "paused") })
+	kill()
+	until(t, "the job is resumed", func() bool { return strings.HasSuffix(job(), "resumed\r\n") })
 }

@@ -42,7 +42,7 @@ func TestNoPostOrNoteOfABannedHostIsSealedThroughARelayOrAKeeper(t *testing.T) {
 			}
 		}
 	}
-	if listed := get(viaRelay.Client.Bans(t.Context())); len(listed) != 1 || len(banned) != 1 || banned[0] != h.Name {
+	if listed := get(viaRelay.Bans(t.Context())); len(listed) != 1 || len(banned) != 1 || banned[0] != h.Name {
 		t.Errorf("the relay lists %v, and its feed bans %v", listed, banned)
 	}
 }

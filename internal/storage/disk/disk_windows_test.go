@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/windows"
@@ -20,8 +21,10 @@ func TestOnWindowsAFileIsReplacedOnceItsReaderHasLetGo(t *testing.T) {
 	dir := must(disk.OS(newFolder()))
 	check(t, disk.WriteFile(dir, "file", []byte("old")))
 	reader := must(os.Open(dir.Path("file")))
-	time.AfterFunc(50*time.Millisecond, func() { _ = reader.Close() })
-	check(t, disk.WriteFile(dir, "file", []byte("new")))
+	synctest.Test(t, func(t *testing.T) {
+		time.AfterFunc(time.Second, func() { _ = reader.Close() })
+		check(t, disk.WriteFile(dir, "file", []byte("new")))
+	})
 	if got := text(dir, "file"); got != "new" {
 		t.Errorf("it holds %q", got)
 	}
