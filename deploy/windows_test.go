@@ -90,7 +90,7 @@ func (w *wine) write(name, text string) {
 func TestUnderWine(t *testing.T) {
 	w := startWine(t)
 	t.Run("the files and processes of Windows", func(t *testing.T) {
-		out := runIn(t, "..", w.env, "go", "test", "-exec", "wine", "-count=1", "-vet=off", "-v", "-run", "^TestOnWindows", "./internal/storage/disk", "./internal/host/hooks")
+		out := runIn(t, "..", w.env, "go", "test", "-exec", "wine", "-count=1", "-vet=off", "-v", "-run", "^TestOnWindows", "./internal/storage/disk", "./internal/host/hooks", "./internal/support/stopwatch")
 		if strings.Contains(out, "no tests to run") || strings.Contains(out, "SKIP") {
 			t.Error(out)
 		}

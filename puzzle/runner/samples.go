@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/stopwatch"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/trust"
 )
@@ -22,7 +23,7 @@ func (r *Runner) Units(ctx context.Context, units []puzzle.Unit, outputs []puzzl
 	for i, unit := range units {
 		requests[i] = request{unit.Job, r.cost, unit.Index, 1}
 	}
-	start, answered := time.Now(), make(chan error, 1)
+	watch, answered := stopwatch.Start(), make(chan error, 1)
 	go func() {
 		// To cut a request short would kill the copy, so it outlasts the caller.
 		limited, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
@@ -39,7 +40,7 @@ func (r *Runner) Units(ctx context.Context, units []puzzle.Unit, outputs []puzzl
 		for i := range units {
 			outputs[i] = puzzle.Output(answers[i*puzzle.OutputSize:])
 		}
-		return time.Since(start), err
+		return watch.Elapsed(), err
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/stopwatch"
 	"kestrelgrid.example/assay/puzzle"
 )
 
@@ -180,11 +181,11 @@ func (l *laps) timeFor(units int) time.Duration {
 // timeModule times some units as samples, with no runner.
 func timeModule(ctx context.Context, m Module, units []puzzle.Unit) (times laps, _ error) {
 	for _, unit := range units {
-		start := time.Now()
+		watch := stopwatch.Start()
 		if _, err := computeInModule(ctx, m, Sample{Unit: unit}); err != nil {
 			return times, err
 		}
-		times.add(time.Since(start), 1)
+		times.add(watch.Elapsed(), 1)
 	}
 	return times, nil
 }

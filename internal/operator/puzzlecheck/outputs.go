@@ -5,10 +5,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/assay/internal/support/stopwatch"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/runner"
 	"kestrelgrid.example/assay/puzzle/wasm"
@@ -81,11 +81,11 @@ func tryRunner(ctx context.Context, command []string, module *wasm.Module, unit 
 	ctx, cancel := context.WithTimeout(ctx, runner.StartLimit)
 	defer cancel()
 	outputs := make([]byte, len(results)*puzzle.OutputSize)
-	start := time.Now()
+	watch := stopwatch.Start()
 	if err := r.Work(ctx, trialJob, 0, outputs); err != nil {
 		return nil, err
 	}
-	seconds := time.Since(start).Seconds() / float64(len(results))
+	seconds := watch.Elapsed().Seconds() / float64(len(results))
 	for i, result := range results {
 		if got := puzzle.Output(outputs[i*puzzle.OutputSize:]); got != result.Output {
 			return nil, fmt.Errorf("%w: for unit %d of job %x at cost %d it gave %x, and the module gives %x",

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/stopwatch"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
@@ -67,11 +68,11 @@ func LeastTime(run func() error) (time.Duration, error) {
 	const mostRuns, enough = 100, 100 * time.Millisecond
 	least, began := time.Duration(math.MaxInt64), time.Now()
 	for runs := 0; runs == 0 || runs < mostRuns && time.Since(began) < enough; runs++ {
-		start := time.Now()
+		watch := stopwatch.Start()
 		if err := run(); err != nil {
 			return 0, err
 		}
-		least = min(least, time.Since(start))
+		least = min(least, watch.Elapsed())
 	}
 	return least, nil
 }
