@@ -175,6 +175,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [A host's memory](host-memory.md) | Bug 66. It keeps a bounded top of the tree and computes the sampled blocks again. A file of outputs lost. |
 | [A runner's requests](runner-requests.md) | Bug 72. They outlast the step and no latency is estimated: an uneven runner works 84% of the time, not 12%. |
 | [Leaving](leaving.md) | How the command reaches a running host, and the limit on losses. |
+| [Hosts on Windows, and as a service](hosts-on-windows.md) | One program, of which Windows runs only the host's part, tested under Wine; `--service` installs the shipped unit. |
 
 ## The operator
 
