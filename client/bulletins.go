@@ -173,6 +173,7 @@ func (r clockReading) now() int64 { return r.Now + time.Since(r.at).Milliseconds
 // noteClock takes in a reading. A server can falsify one by as long as it delays it, so
 // the clock moves only as far as it must if all the time by which this one was slower was such a delay.
 func (s *subscription) noteClock(next clockReading) {
+	s.client.signed.lastReading.Store(int64(next.took))
 	defer s.onChange.Fire()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/wire/frames"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
@@ -17,6 +18,10 @@ import (
 const noteLimit = 3 * time.Second
 
 const mostPaths = 3
+
+// noteWork is what one note takes a relay that has half a core, with its share of the batches to keepers.
+// A server with more hosts has more cores, so they take it at most longestBurst.
+const noteWork, longestBurst = 35 * time.Microsecond, 250 * time.Millisecond
 
 // PostNote raises a claim just before the seal. It sends the note once by each of a host's paths, and
 // returns when one server has it. That promises nothing: only the seal shows whether the note counted.
@@ -54,6 +59,14 @@ func (s *HostSession) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.
 		return s.Client.PostNote(ctx, r)
 	}
 	return new(pb.PostNoteResponse), nil
+}
+
+// NoteWay returns what a note must allow for. trip is how long the last reading of the clocks took, or 0. That goes a note's way
+// and waits for no log, and no server can shorten it. burst is how long a server takes over one note of each of its hosts.
+func (c *Client) NoteWay() (trip, burst time.Duration) {
+	hosts, servers := c.signed.hosts(), len(c.cluster.members.Load().endpoints)
+	hostsAServer := hosts * schedule.Paths(hosts, servers) / max(servers, 1)
+	return time.Duration(c.signed.lastReading.Load()), min(time.Duration(hostsAServer)*noteWork, longestBurst)
 }
 
 // byAllPaths makes a call for which any wait is lost pay, and a copy by each other path that is connected.

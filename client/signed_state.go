@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,9 @@ const overdueLeft = time.Minute
 
 // signedState is the record time and the epoch that keepers last gave one client. It says how late a server is.
 type signedState struct {
+	// lastReading is how long the last reading of the clocks took, in nanoseconds.
+	lastReading atomic.Int64
+
 	mu sync.Mutex
 	// recordMs was record time at readAt.
 	recordMs int64

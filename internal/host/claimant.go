@@ -59,6 +59,7 @@ func (t *epochRun) claim(working context.Context) {
 		epochRun: t,
 		work:     work{pool: config.Pool, puzzle: p, job: job, phase: millis(params.GetWorkMs())}, outputs: t.newOutputs(),
 		least: t.prices().leastClaim(*config.MaxLoss), savedAt: time.Now(), allowed: allowance{until: time.Now()},
+		posts: posts{place: config.drawPlace()},
 	}
 	if t.plan.HeardAt != nil {
 		c.allowed.until = t.plan.HeardAt()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ type API interface {
 	IsUnleased(ctx context.Context, host []byte, news *pb.Epoch) bool
 	PostClaim(context.Context, *pb.PostClaimRequest) (*pb.PostClaimResponse, error)
 	PostNote(context.Context, *pb.PostNoteRequest) (*pb.PostNoteResponse, error)
+	// NoteWay returns how long a note takes to the keepers, or 0 if that is not known, and how long a server takes over a crowd's.
+	NoteWay() (trip, burst time.Duration)
 	PostOpening(context.Context, *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error)
 	PostBallot(context.Context, *pb.PostBallotRequest) (*pb.PostBallotResponse, error)
 	PostGoodbye(context.Context, *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error)
@@ -72,6 +75,8 @@ type Config struct {
 	wrapChecker func(*vote.Checker) checker
 	// startRunner is startProgram, except where a test plays a runner in virtual time.
 	startRunner runnerStarter
+	// drawPlace is random, except where a test spreads a few hosts as evenly as a crowd's.
+	drawPlace func() float64
 	// treeWidth is defaultTreeWidth, except where a test has a small claim drop its outputs.
 	treeWidth uint64
 }
@@ -79,6 +84,9 @@ type Config struct {
 func (c *Config) setDefaults() {
 	if c.treeWidth == 0 {
 		c.treeWidth = defaultTreeWidth
+	}
+	if c.drawPlace == nil {
+		c.drawPlace = rand.Float64
 	}
 	if c.startRunner == nil {
 		c.startRunner = startProgram

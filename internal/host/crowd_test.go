@@ -2,11 +2,13 @@ package host
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -66,7 +68,76 @@ func TestAQueueAtTheKeepersCostsNoPay(t *testing.T) {
 	}
 }
 
-func TestKnownIssueACrowdAtTheSealCostsPay(t *testing.T) {
+func TestKnownIssueAStallOfAllServersBeforeTheSealCostsPay(t *testing.T) {
 	lost := lostToAQueue(t, true)
 	knownbug.Want(t, lost < 0.001, "a queue of 2 s cost %.1f%% of the score", 100*lost)
+}
+
+// These are from bench/crowd: what a post and a note take a relay's core, and the least times of a post and of a reading of the clocks.
+const postWork, noteWork, quickestPost, quickestTrip = 100 * time.Microsecond, 17 * time.Microsecond, 30 * time.Millisecond, 15 * time.Millisecond
+
+// busyLog is what a crowd's log adds there to the quickest of a host's posts.
+const busyLog = 50 * time.Millisecond
+
+const crowdPlayers, relayCores = 200, 4
+
+// crowdedRelays are cores that each serve their messages in order. Each player's message stands for those of its share of a crowd.
+type crowdedRelays struct {
+	*record
+	crowd int
+
+	mu     sync.Mutex
+	freeAt [relayCores]time.Time
+	served int
+}
+
+// pass returns once the next core has served the middle one of the messages that one stands for.
+func (c *crowdedRelays) pass(work time.Duration) {
+	work *= time.Duration(c.crowd / crowdPlayers)
+	c.mu.Lock()
+	c.served++
+	freeAt := &c.freeAt[c.served%relayCores]
+	ahead := max(time.Until(*freeAt), 0)
+	*freeAt = time.Now().Add(ahead + work)
+	c.mu.Unlock()
+	time.Sleep(ahead + work/2)
+}
+
+func (c *crowdedRelays) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
+	c.pass(postWork)
+	defer time.Sleep(quickestPost + busyLog*time.Duration(min(c.crowd, 1)))
+	return c.record.PostClaim(ctx, r)
+}
+
+// PostNote takes both of a host's paths.
+func (c *crowdedRelays) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
+	c.pass(2 * noteWork)
+	time.Sleep(quickestTrip)
+	return c.record.PostNote(ctx, r)
+}
+
+func (c *crowdedRelays) NoteWay() (trip, burst time.Duration) {
+	return quickestTrip, time.Duration(c.crowd) * 2 * noteWork / relayCores
+}
+
+func TestACrowdAtTheSealCostsNoPay(t *testing.T) {
+	testmode.Full(t)
+	claimed := func(crowd int) (share float64) {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRecord(t, equalWeights(crowdPlayers)...)
+			relays := &crowdedRelays{record: r, crowd: crowd}
+			for i := range crowdPlayers {
+				r.start(i, tireless, func(c *Config) { c.API, c.drawPlace = relays, func() float64 { return float64(i) / crowdPlayers } })
+			}
+			for _, h := range r.net.Hosts {
+				r.until(func(e *pb.Epoch) bool { return e.GetSeal() != nil })
+				r.read(func() { share += float64(r.net.View().Standing(h.Public()).GetScore()) / tirelessScore / crowdPlayers })
+			}
+		})
+		return share
+	}
+	calm, crowded := claimed(0), claimed(24_000)
+	if lost := 1 - crowded/calm; calm < 0.98 || lost >= 0.001 {
+		t.Errorf("alone, hosts claimed %.3f of their work, and in a crowd %.3f%% less", calm, 100*lost)
+	}
 }

@@ -29,6 +29,8 @@ type posts struct {
 	// sent is the highest score that this process can account for.
 	sent  uint64
 	noted sentNote
+	// place is the share of a crowd's notes that the host leaves time for after its own. It is drawn anew for each claim.
+	place float64
 	// inherited is set for a process's first claim, for which posts of earlier processes may still reach the record.
 	inherited bool
 	// sawRecord is set once such a claim has taken up what the record holds.
@@ -50,8 +52,10 @@ type post struct {
 }
 
 func (c *claimant) postPlan(v *view) postPlan {
+	trip, burst := c.host.config.API.NoteWay()
 	return postPlan{
 		epoch: v.epoch, postTimes: c.times, building: c.last.building, afterEarly: c.postedEarly, notes: c.sendsNotes(v),
+		noteTrip: trip, noteTurn: time.Duration(c.place * float64(burst)),
 		// Machines with one key share its limit on posts, so they save it for the last ones.
 		skipEarly: c.shared && c.score.Load() > 0,
 	}

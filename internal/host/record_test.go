@@ -232,6 +232,8 @@ func (r *record) PostNote(_ context.Context, q *pb.PostNoteRequest) (*pb.PostNot
 	return new(pb.PostNoteResponse), nil
 }
 
+func (r *record) NoteWay() (trip, burst time.Duration) { return 0, 0 }
+
 func (r *record) PostOpening(ctx context.Context, q *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
 	return new(pb.PostOpeningResponse), r.post(ctx, &pb.Command{Kind: &pb.Command_Opening{Opening: q.GetOpening()}}).Err
 }

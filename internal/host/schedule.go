@@ -15,13 +15,15 @@ const (
 	changeKeeperMs = 3500
 	// closingSlackMs is for the error of the host's clock.
 	closingSlackMs = 100
+	// turnSlackMs is for a note's wait for its batch, and for the notes of a crowd that come together by chance.
+	turnSlackMs = 50
 	// A host that waited for a time in the keepers' queue posts queueFactor times that long before the seal.
 	// All hosts' last posts then arrive at no more than two thirds of the rate that the keepers have shown.
 	queueFactor = 3
 	// slowestPostMs is the most that one post adds to a queue.
 	slowestPostMs = 1
-	// calmLog is how long a log that is not busy takes over a post, among sites 80 ms apart.
-	calmLog = 200 * time.Millisecond
+	// calmRound is how long a round of a log that is not busy takes, among sites 80 ms apart.
+	calmRound = 100 * time.Millisecond
 	// quarters divide the work phase.
 	quarters = 4
 	// The early posts come after these percentages of the work phase. A host that a flood then shuts
@@ -64,7 +66,7 @@ func (t *leastTimes) note(took time.Duration, early bool) {
 // Two early posts, after 30% and 75% of the work phase, measure how long the keepers
 // take when all hosts post at once. A safe post leaves time for that and for a change of keeper.
 // In a phase so short that it cannot, and with no notes, a reserve post before it does.
-// Two notes close: the last is as late as healthy servers allow. journal/seal-margin.md has the reasons.
+// Two notes close: the last is as late as healthy servers allow. journal/seal-margin.md and journal/notes-in-turn.md have the reasons.
 type postPlan struct {
 	epoch *pb.Epoch
 	postTimes
@@ -75,6 +77,10 @@ type postPlan struct {
 	afterEarly bool
 	// notes is set if the closing raises are notes. Otherwise there is one, and it is a post.
 	notes bool
+	// noteTrip is a note's way to the keepers by the host's clock, or 0 if that is not known.
+	noteTrip time.Duration
+	// noteTurn is how long before the last of its crowd the host sends a note.
+	noteTurn time.Duration
 }
 
 // margins returns how long before the seal the safe post and the last raise are made. They are equal if there is no time for the latter.
@@ -83,7 +89,7 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 	safeMs = min(p.spareMs()+queueFactor*(aloneMs+p.queuedMs(p.toAnswer)), p.epoch.GetParams().GetWorkMs()/quarters)
 	closingMs = ClosingMargin(millis(aloneMs)).Milliseconds()
 	if p.notes {
-		closingMs = ClosingMargin(p.building + p.noteTime()).Milliseconds()
+		closingMs = p.noteMargin().Milliseconds()
 	} else {
 		closingMs = p.closingPostMs(closingMs, safeMs)
 	}
@@ -94,11 +100,14 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 	return safeMs, closingMs
 }
 
-// noteTime returns the part of a post's time that a note allows for. A note does not wait for the log, so a busy one adds nothing.
-// When a keeper had a post is that keeper's word, so it can take off only a third, which the margin's half makes up for.
-func (p postPlan) noteTime() time.Duration {
-	whole := p.toAnswer.quickest
-	return max(min(whole, p.toKeeper.quickest+calmLog), whole-whole/3)
+// noteMargin is that of a post which meets no crowd, unless the host's turn is earlier. A crowd's notes then
+// reach servers no faster than those read them, so no host need allow for the whole queue.
+func (p postPlan) noteMargin() time.Duration {
+	post := p.toAnswer.quickest
+	trip := min(cmp.Or(p.noteTrip, post), post)
+	// A crowd slows even a host's quickest post. Without one, that takes a note's trip and one more round among the keepers, of which the trip has one.
+	calmPost := min(post, trip+min(trip, calmRound))
+	return max(ClosingMargin(p.building+calmPost), p.building+trip+p.noteTurn+millis(turnSlackMs))
 }
 
 func (p postPlan) spareMs() int64 {

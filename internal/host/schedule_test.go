@@ -163,14 +163,23 @@ func TestNotesKeepTheLeastMarginHoweverLongTheKeepersQueue(t *testing.T) {
 	}
 }
 
-func TestABusyLogWidensNoNotesMarginAndALiarNarrowsItLittle(t *testing.T) {
+func TestANotesMarginGoesByItsTripAndTurnAndNoServerWidensOrNarrowsIt(t *testing.T) {
 	const ms = time.Millisecond
-	for _, c := range []struct{ toKeeper, toAnswer, want time.Duration }{
-		{200 * ms, 300 * ms, 550 * ms}, {200 * ms, 400 * ms, 700 * ms}, {200 * ms, 550 * ms, 700 * ms}, {1, 900 * ms, 1000 * ms},
+	for name, c := range map[string]struct{ trip, turn, toKeeper, toAnswer, want time.Duration }{
+		"a quick log":          {300 * ms, 0, 200 * ms, 300 * ms, 550 * ms},
+		"a calm log":           {300 * ms, 0, 200 * ms, 400 * ms, 700 * ms},
+		"a busy log":           {300 * ms, 0, 200 * ms, 900 * ms, 700 * ms},
+		"a keeper that lies":   {800 * ms, 0, 1, 900 * ms, 1450 * ms},
+		"a delayed reading":    {4000 * ms, 0, 200 * ms, 400 * ms, 700 * ms},
+		"no reading":           {0, 0, 200 * ms, 400 * ms, 700 * ms},
+		"a turn, from afar":    {300 * ms, 250 * ms, 200 * ms, 400 * ms, 700 * ms},
+		"a late turn, nearby":  {20 * ms, 50 * ms, 10 * ms, 90 * ms, 160 * ms},
+		"an early one, nearby": {20 * ms, 250 * ms, 10 * ms, 90 * ms, 320 * ms},
 	} {
-		times := postTimes{toKeeper: leastTimes{quickest: c.toKeeper}, toAnswer: leastTimes{quickest: c.toAnswer}}
-		if _, got := (postPlan{epoch: &pb.Epoch{Params: protocol.DefaultParams()}, postTimes: times, notes: true}).margins(); millis(got) != c.want {
-			t.Errorf("with %+v, the margin is %d ms", c, got)
+		plan := postPlan{epoch: &pb.Epoch{Params: protocol.DefaultParams()}, notes: true, noteTrip: c.trip, noteTurn: c.turn}
+		plan.toKeeper.quickest, plan.toAnswer.quickest = c.toKeeper, c.toAnswer
+		if _, got := plan.margins(); millis(got) != c.want {
+			t.Errorf("with %s, the margin is %d ms, not %v", name, got, c.want)
 		}
 	}
 }

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// noteGap is the longest that a note waits for others to share its message.
-	noteGap = 5 * time.Millisecond
+	// noteGap is the longest that a note waits for others to share its message. Each message costs a relay as much as ten notes, for each keeper.
+	noteGap = 15 * time.Millisecond
 	// A connection's notes are passed on unchecked while they are as few as one host's. A forger then pays here for what it would cost every keeper.
 	uncheckedNotes, uncheckedNoteEvery = 4, time.Second
 	// maxNoteBytes is more than any sound claim takes.
