@@ -3,13 +3,18 @@ package host
 import (
 	"context"
 	"errors"
+	"time"
 
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // A host's last two raises are notes, which it sends once and does not wait for. It learns from the seal whether one has counted.
 // journal/closing-notes.md has the reasons.
+
+// noteHeadStart is the longest that work waits for a note to leave, which would otherwise wait for a core behind that work.
+const noteHeadStart = 2 * time.Millisecond
 
 // sentNote is a host's last note.
 type sentNote struct {
@@ -32,7 +37,10 @@ func (c *claimant) hasNoted(v *view, score uint64) bool {
 func (c *claimant) sendNote(ctx context.Context, v *view, score uint64) {
 	c.noted, c.sent = sentNote{score, v.epoch.GetSealAt()}, max(c.sent, score)
 	tree := c.outputs.hashed().Tree(score)
+	sent := make(chan struct{})
+	defer wake.Sleep(ctx, noteHeadStart, sent)
 	c.host.running.Go(func() {
+		defer close(sent)
 		err := c.recompute(ctx, tree)
 		if err == nil {
 			_, err = c.host.config.API.PostNote(ctx, &pb.PostNoteRequest{Claim: c.signedClaim(score, tree.Root())})

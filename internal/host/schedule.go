@@ -115,13 +115,14 @@ func (p postPlan) spareMs() int64 {
 }
 
 // firstClosingMs returns how long before the seal the first closing raise is made.
-// Of two notes, the first has as many times the last one's margin as the safe post has of its own.
+// Of two notes, the first has as many times the last one's margin as a safe post that meets no queue has of its own.
 func (p postPlan) firstClosingMs() int64 {
 	safeMs, closingMs := p.margins()
 	if !p.notes {
 		return closingMs
 	}
-	return int64(math.Sqrt(float64(safeMs) * float64(closingMs)))
+	unqueuedMs := min(safeMs, max(p.spareMs()+queueFactor*p.aloneMs(), closingMs))
+	return int64(math.Sqrt(float64(unqueuedMs) * float64(closingMs)))
 }
 
 // aloneMs returns how long a post takes that meets no queue.

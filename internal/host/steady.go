@@ -16,13 +16,22 @@ type allowance struct {
 // steadyStep is a step of a host whose plan has a rate. It computes what is due by the step's
 // end, and then waits without a core, so that the hosts that share one hold each other up least.
 func (c *claimant) steadyStep(ctx context.Context, goal uint64, length time.Duration) {
-	end, before := time.Now().Add(length), c.outputs.units()
-	c.allowed.units += c.plan.Rate * end.Sub(c.allowed.until).Seconds()
-	c.allowed.until = end
-	due := min(uint64(c.allowed.units), goal-before)
+	end := time.Now().Add(length)
+	c.computeDue(ctx, goal, end, length)
+	wake.Sleep(ctx, time.Until(end), nil)
+	// A machine of its own would have worked on while the host waited for a core.
+	if now := time.Now(); now.After(end) {
+		c.computeDue(ctx, goal, now, length)
+	}
+}
+
+func (c *claimant) computeDue(ctx context.Context, goal uint64, by time.Time, length time.Duration) {
+	before := c.outputs.units()
+	c.allowed.units += c.plan.Rate * by.Sub(c.allowed.until).Seconds()
+	c.allowed.until = by
+	due := min(uint64(c.allowed.units), goal-min(before, goal))
 	c.allowed.units -= float64(due)
 	for c.outputs.units() < before+due && ctx.Err() == nil {
 		c.step(ctx, before+due, length)
 	}
-	wake.Sleep(ctx, time.Until(end), nil)
 }
