@@ -105,10 +105,12 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 func (p postPlan) noteMargin() time.Duration {
 	post := p.toAnswer.quickest
 	trip := min(cmp.Or(p.noteTrip, post), post)
-	// A crowd slows even a host's quickest post. Without one, that takes a note's trip and one more round among the keepers, of which the trip has one.
-	calmPost := min(post, trip+min(trip, calmRound))
-	return max(ClosingMargin(p.building+calmPost), p.building+trip+p.noteTurn+millis(turnSlackMs))
+	return max(ClosingMargin(p.building+min(post, CalmPost(trip))), p.building+trip+p.noteTurn+millis(turnSlackMs))
 }
+
+// CalmPost returns the most that a post takes with no crowd, which slows even a host's quickest. That is a note's
+// trip and a further round among the keepers. The trip has such a round, so that is no longer than the trip.
+func CalmPost(trip time.Duration) time.Duration { return trip + min(trip, calmRound) }
 
 func (p postPlan) spareMs() int64 {
 	return max(p.epoch.GetParams().GetWorkMs()/safeParts, leastSpareMs)

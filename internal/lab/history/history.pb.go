@@ -1505,7 +1505,9 @@ type Claimed struct {
 	// The first 8 bytes of its challenge.
 	Challenge []byte `protobuf:"bytes,2,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// As in the claim.
-	Signer        []byte `protobuf:"bytes,3,opt,name=signer,proto3" json:"signer,omitempty"`
+	Signer []byte `protobuf:"bytes,3,opt,name=signer,proto3" json:"signer,omitempty"`
+	// For a note: how long its host took its way to the keepers to be, if it knew.
+	TripUs        int64 `protobuf:"varint,4,opt,name=trip_us,json=tripUs,proto3" json:"trip_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1559,6 +1561,13 @@ func (x *Claimed) GetSigner() []byte {
 		return x.Signer
 	}
 	return nil
+}
+
+func (x *Claimed) GetTripUs() int64 {
+	if x != nil {
+		return x.TripUs
+	}
+	return 0
 }
 
 // An opening is about to be sent for the first time.
@@ -2752,11 +2761,12 @@ const file_history_proto_rawDesc = "" +
 	"\rhost_delay_us\x18\x01 \x01(\x03R\vhostDelayUs\x12&\n" +
 	"\x0fkeeper_delay_us\x18\x02 \x01(\x03R\rkeeperDelayUs\"\v\n" +
 	"\tConnected\"\t\n" +
-	"\aGoodbye\"U\n" +
+	"\aGoodbye\"n\n" +
 	"\aClaimed\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x04R\x05score\x12\x1c\n" +
 	"\tchallenge\x18\x02 \x01(\fR\tchallenge\x12\x16\n" +
-	"\x06signer\x18\x03 \x01(\fR\x06signer\"7\n" +
+	"\x06signer\x18\x03 \x01(\fR\x06signer\x12\x17\n" +
+	"\atrip_us\x18\x04 \x01(\x03R\x06tripUs\"7\n" +
 	"\aOutputs\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x18\n" +
 	"\aoutputs\x18\x02 \x01(\fR\aoutputs\"+\n" +

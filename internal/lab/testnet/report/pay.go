@@ -156,13 +156,24 @@ func calmTimes(p *pb.Params, steady *history.SteadyWork) (post, hearing time.Dur
 // calmHandling is the most that keepers and relays which are not busy add to a post.
 const calmHandling = 50 * time.Millisecond
 
-// quickestOf returns the least time in which one of some posts was acknowledged, or 0.
+// quickestOf returns the least time in which one of some posts was acknowledged, or would have been by a note's trip. It is 0 if none was.
 func quickestOf(posts []*history.Event) (quickest time.Duration) {
 	for _, e := range posts {
 		took := time.Duration(e.GetTookUs()) * time.Microsecond
-		if e.OK() && e.GetNoted() == nil && (quickest == 0 || took < quickest) {
+		if e.GetNoted() != nil {
+			took = calmPostOf(e.GetNoted())
+		}
+		if e.OK() && took > 0 && (quickest == 0 || took < quickest) {
 			quickest = took
 		}
 	}
 	return quickest
+}
+
+// calmPostOf returns the time of a post that a note's margin allowed for, or 0 if that went by real posts alone.
+func calmPostOf(note *history.Claimed) time.Duration {
+	if note.GetTripUs() == 0 {
+		return 0
+	}
+	return max(host.CalmPost(time.Duration(note.GetTripUs())*time.Microsecond), calmHandling)
 }

@@ -110,6 +110,19 @@ func TestSteadyWorkIsOwedAllButTheTimeThatCalmPostsTake(t *testing.T) {
 	}
 }
 
+func TestANotesShortTripRaisesWhatSteadyWorkIsOwedAndALongOneLowersNothing(t *testing.T) {
+	for tripMs, score := range map[int64]int64{0: 926, 200: 942, 5000: 926} {
+		h, _ := calmHistory(t)
+		h.Roles[victim].Steady = &history.SteadyWork{HostDelayUs: 100_000, KeeperDelayUs: 40_000}
+		note := &history.Event{Host: victim, Kind: &history.Event_Noted{Noted: &history.Claimed{TripUs: tripMs * usPerMs}}}
+		for _, claim := range h.Epochs[1].Claims {
+			claim.TookUs = 410 * usPerMs
+		}
+		h.Epochs[1].Notes = append(h.Epochs[1].Notes, note)
+		same(t, "calm pay", New(h).Epochs[1].HonestCalmPay, calmPay-10*(calmScore-score))
+	}
+}
+
 func TestASteadyHostsLossIsSplitByWhenItBeganAndWhichPostCounted(t *testing.T) {
 	// With no delays a calm host hears after 25 ms and leaves 175 ms, so it scores 980. This one hears 500 ms late, and posts 2 s early.
 	const sealed, sentAtMs = 747, 7995

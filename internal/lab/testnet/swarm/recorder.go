@@ -94,7 +94,10 @@ func (c *recordedClient) PostClaim(ctx context.Context, r *pb.PostClaimRequest) 
 
 func (c *recordedClient) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.PostNoteResponse, error) {
 	e := c.event(r.GetClaim().GetEpoch())
-	e.Kind = &history.Event_Noted{Noted: history.NewClaimed(r.GetClaim())}
+	trip, _ := c.NoteWay()
+	noted := history.NewClaimed(r.GetClaim())
+	noted.TripUs = trip.Microseconds()
+	e.Kind = &history.Event_Noted{Noted: noted}
 	return recordPost(ctx, c, e, c.API.PostNote, r)
 }
 
