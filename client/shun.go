@@ -31,14 +31,22 @@ func (c *Client) Avoid(keepers []uint64) {
 	}
 }
 
-// without returns a client whose calls try each keeper but some, once. A relay of a host is asked by the second path, so that
-// one which hangs holds up only one of two questions. The connection to a keeper on which it is done is kept for the next time.
+// without is besideHome, but a relay of a host is asked by the second path. So one that hangs or lies does not get both of two questions.
 func (c *Client) without(keepers []uint64) (_ *Client, done func()) {
-	others, choices := *c, c.choices(true)
-	if choices[0].relay && c.cluster.confirmation.forHost.Load() {
-		choices = c.route.keepSpare()
-		choices = choices[min(1, len(choices)-1):]
+	if !c.route.current().relay || !c.cluster.confirmation.forHost.Load() {
+		return c.besideHome(keepers)
 	}
+	paths := c.route.keepSpare()
+	return c.beginningAt(paths[min(1, len(paths)-1):], keepers)
+}
+
+// besideHome returns a client whose calls try each keeper but some, once. The connection to a keeper on which it is done is kept for the next time.
+func (c *Client) besideHome(keepers []uint64) (_ *Client, done func()) {
+	return c.beginningAt(c.choices(true), keepers)
+}
+
+func (c *Client) beginningAt(choices []*endpoint, keepers []uint64) (_ *Client, done func()) {
+	others := *c
 	first := choices[max(slices.IndexFunc(choices, func(e *endpoint) bool { return !slices.Contains(keepers, e.keeper()) }), 0)]
 	others.options.Patience = time.Nanosecond
 	others.route = newRoute(c.cluster, c.route.spread, keepers)

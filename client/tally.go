@@ -189,8 +189,12 @@ func (t *tally[T]) begin(ctx context.Context, next func() opinion[T]) {
 
 // askOneBut asks whichever keeper can be reached, other than some.
 func (t *tally[T]) askOneBut(ctx context.Context, keepers []uint64) {
+	without := t.client.without
+	if t.proven == nil { // no answer will do alone, so a second path would only be another that may hang
+		without = t.client.besideHome
+	}
 	t.begin(ctx, func() opinion[T] {
-		others, done := t.client.without(keepers)
+		others, done := without(keepers)
 		defer done()
 		return t.hear(ctx, others)
 	})
