@@ -73,6 +73,7 @@ def parser() -> argparse.ArgumentParser:
     p.add_argument("--benchmark", choices=programs.BENCHMARKS, default="matmul")
     p.add_argument("--cost", type=int, help="by default, that of about 1 ms a unit")
     p.add_argument("--keeper-runner", action="store_true", help="give the keepers a runner")
+    p.add_argument("--unchecked", action="store_true", help="end once the claims are final, with a p99 but no number: that spares a long window")
     p.add_argument("--port", type=int, default=22000, help="the first of ten ports for each keeper")
     p.add_argument("--bin", help="keep the programs in this folder, and build them only if it is new")
     p.add_argument("--build-only", action="store_true")
@@ -212,6 +213,10 @@ class Day:
         while len(self.finals) < o.hosts and observer.poll() is None and used[-1].at < o.window + OVERTIME_S:
             time.sleep(0.1)
             used.append(Use(time.monotonic() - seed, cpu_s(live), cpu_s(swarms)))
+        if o.unchecked:
+            p99, end = self.p99(seed, used)
+            print(f"unchecked: accepted={len(self.finals)}/{o.hosts} p99={p99:.2f} keeper_cpu_ms={1000 * (end.keepers - used[0].keepers) / o.hosts:.1f}")
+            return 0
         for process in live:
             pin(process, self.cores)
         observer.wait(timeout=o.window + 2 * OVERTIME_S)
@@ -226,14 +231,18 @@ class Day:
         os.sched_setaffinity(0, self.cores)
         return self.report(seed, used)
 
+    def p99(self, seed: float, used: list[Use]) -> tuple[float, Use]:
+        """Returns the time from the seed to the slowest 1% of finals, and the CPU that was used by then."""
+        p99 = sorted(self.finals.values())[len(self.finals) * 99 // 100] - seed
+        return p99, next((use for use in used if use.at >= p99), used[-1])
+
     def report(self, seed: float, used: list[Use]) -> int:
         o = self.o
         report = json.loads(subprocess.run(self.commands("check")[0] + ["--json"], stdout=subprocess.PIPE, check=False).stdout)
         (self.folder / "report.json").write_text(json.dumps(report, indent=1))
         epoch, times = report["epochs"][0], sorted(at - seed for at in self.finals.values())
         accepted = min(epoch["honest"]["passed"] + epoch["honest"]["upheld"], len(times))
-        p50, p99 = times[len(times) // 2], times[len(times) * 99 // 100]
-        end = next((use for use in used if use.at >= p99), used[-1])
+        p50, (p99, end) = times[len(times) // 2], self.p99(seed, used)
         keeper_cpu, host_cpu = end.keepers - used[0].keepers, end.hosts - used[0].hosts
         validators_s = epoch["validator_samples"] / o.hosts * o.cost / programs.BENCHMARKS[o.benchmark][1] / 1000
         print(f"violations={len(report['violations'] or [])} accepted={accepted}/{o.hosts} outage_s={epoch['outage_s']} killed_at={used[0].at:.2f}",
