@@ -21,6 +21,9 @@ func (v *View) Cover(claim uint32, keeper uint64) court.Cover {
 // Glance shows cheaply whether a sealed claim's cover may have changed.
 func (v *View) Glance(claim uint32) court.Glance { return v.court.Glance(claim) }
 
+// Accuser returns the keeper that has disputed a sample, or 0 if none is known.
+func (v *View) Accuser(claim uint32, sample int) uint64 { return v.court.Accuser(claim, sample) }
+
 // SecondReach returns the samples that a called claim's second committee can cover, if only those vote who have done so before.
 func (v *View) SecondReach(claim uint32) vote.Samples { return v.courtView().SecondReach(claim) }
 

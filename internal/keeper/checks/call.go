@@ -80,7 +80,8 @@ func (p *classPlanner) noteGap(view *ledger.View, now Moment, index uint32, cove
 	if !queued && 2*cover.Valid <= committee.Slots {
 		return
 	}
-	listed := cover.Uncovered.Without(p.epoch.spot)
+	listed := cover.Uncovered.Without(p.epoch.spot).Without(cover.Disputed)
+	cover.Disputed = vote.Samples{} // the gap is what stays once a false alarm is over
 	share, _ := p.share(view, now.Live, index, cover, listed, 0)
 	own := share.Within(cover.Wanted).Without(c.running).Without(c.ahead.computed())
 	if !own.Empty() {

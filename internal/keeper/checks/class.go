@@ -52,6 +52,8 @@ type epoch struct {
 	secrets      Secrets
 	// findings has the wrong samples on which this keeper has yet to test its engines.
 	findings []task
+	// falseAlarms counts each keeper's accusations that this one has found false.
+	falseAlarms map[uint64]int
 	// idleSlots is how many of a committee's 128 cover nothing.
 	idleSlots uint32
 	// window is the length of the validation window.
@@ -213,7 +215,8 @@ func newClassPlanner(config Config, view *ledger.View, part protocol.Part, claim
 	e := &epoch{
 		part: part, checker: own, unbonded: own.Unbonded(), bonded: vote.Bonded(summary),
 		window: millis(params.GetValidationMs()), ownWorkers: 1, sealed: forCheckers(summary), crewShare: shareOfCrew(view.Summary(), part),
-		seedSeen: seedTime(view, now), lastAsked: now, claims: claims, nextAhead: part.FirstClaim, nextSpots: part.FirstClaim, idleSlots: summary.GetIdleSlots(),
+		seedSeen: seedTime(view, now), lastAsked: now, claims: claims, nextAhead: part.FirstClaim, nextSpots: part.FirstClaim,
+		falseAlarms: map[uint64]int{}, idleSlots: summary.GetIdleSlots(),
 	}
 	e.spot, e.secrets = vote.SpotOf(summary), SecretsOf(view, part)
 	e.unitMemory = load.UnitMemory(params)

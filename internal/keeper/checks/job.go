@@ -85,7 +85,7 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew)
 		head.samples = c.worthRunning(head.samples, cover, now).Without(c.running)
 		taken := *head
 		taken.disputed, taken.spoken = cover.Disputed, cover.Disputed.Without(cover.Awaited)
-		taken.foreseen = e.foreseen(view, taken)
+		taken.doubted, taken.foreseen = e.doubted(view, head.claim, cover.Disputed), e.foreseen(view, taken)
 		toRun := lowest(head.samples.Without(taken.foreseen), room)
 		taken.samples = toRun.Union(taken.foreseen)
 		head.samples = head.samples.Without(taken.samples)
@@ -163,7 +163,7 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 	checks, right := make([]vote.Check, len(j.tasks)), make([]vote.Outputs, len(j.tasks))
 	for i, t := range j.tasks {
 		brief, opened := j.view.Opened(t.claim)
-		checks[i] = vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples.Without(t.foreseen), Into: &right[i], Doubted: t.disputed, Opened: opened}
+		checks[i] = vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples.Without(t.foreseen), Into: &right[i], Doubted: j.inTwoEngines(t, brief.Score), Opened: opened}
 		for sample := range t.foreseen.Each() {
 			right[i].Set(sample, opened.At(sample))
 		}
@@ -171,6 +171,7 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 	err := j.compute(ctx, clock, checks)
 	for i, t := range j.tasks {
 		if checks[i].Err == nil && ctx.Err() == nil {
+			j.noteFalseAlarms(t.claim, checks[i])
 			checks[i].Samples = t.samples.Union(j.recheck(ctx, t, checks[i]))
 			err = cmp.Or(err, j.confirmAccusation(ctx, &checks[i]))
 		}

@@ -88,21 +88,27 @@ func (j *Job) hasSecrets(t task) bool {
 }
 
 // secretsFor returns the secret samples that go with a task. A restart draws the same again.
+// A disputed spot sample has them too, or a faulty keeper could spare any claim its secret samples by accusing those two.
 func (j *Job) secretsFor(t task, score uint64) (secrets vote.Samples) {
 	e := j.epoch
 	if e.secrets.among.Empty() {
 		return secrets
 	}
-	for spot := range t.samples.Within(e.spot).Without(t.disputed).Each() {
-		seed := canon.New("secret-samples").Bytes(j.planner.config.Secret).Bytes(j.view.Summary().GetSeal().GetId()).Uint(uint64(t.claim)).Uint(uint64(spot)).Sum()
-		random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed), binary.BigEndian.Uint64(seed[8:])))
+	for spot := range t.samples.Within(e.spot).Each() {
 		part := score
 		if !j.stripe(t.claim).Has(spot) {
 			part = (score + 1) / 2 // two keepers stand in for its own
 		}
-		secrets = secrets.Union(e.secrets.Draw(part, j.hasSeenBug(), random))
+		secrets = secrets.Union(j.drawSecrets(t.claim, spot, part))
 	}
 	return secrets.Without(t.samples).Without(t.disputed)
+}
+
+// drawSecrets makes this keeper's draw of some number for a claim.
+func (j *Job) drawSecrets(claim uint32, draw int, score uint64) vote.Samples {
+	seed := canon.New("secret-samples").Bytes(j.planner.config.Secret).Bytes(j.view.Summary().GetSeal().GetId()).Uint(uint64(claim)).Uint(uint64(draw)).Sum()
+	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed), binary.BigEndian.Uint64(seed[8:])))
+	return j.epoch.secrets.Draw(score, j.hasSeenBug(), random)
 }
 
 func (j *Job) stripe(claim uint32) vote.Samples {

@@ -31,8 +31,8 @@ type task struct {
 	// due counts the samples that the claim needs of all keepers together.
 	due     uint8
 	samples vote.Samples
-	// These are set once the task is in a job. spoken holds the disputed samples on which this keeper has ruled.
-	disputed, spoken, foreseen vote.Samples
+	// These are set once the task is in a job. Of the disputed samples, this keeper has ruled on the spoken, and the doubted take two engines.
+	disputed, spoken, doubted, foreseen vote.Samples
 }
 
 const (
@@ -173,7 +173,7 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	case cover.Called && !c.called:
 		c.called = true
 		e.calls.called, e.calls.gatheringSince = e.calls.called+1, now.Now
-	case cover.Callable && cover.Disputed.Empty() && (cover.ToCome == 0 || e.awaitsNoVotes(&c.waiting)):
+	case cover.Callable && e.doubted(view, index, cover.Disputed).Empty() && (cover.ToCome == 0 || e.awaitsNoVotes(&c.waiting)):
 		p.noteGap(view, now, index, cover, due == cover.Uncovered)
 	}
 	samples := c.worthRunning(due, cover, now.Now).Without(c.running)

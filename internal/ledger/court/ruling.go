@@ -111,6 +111,15 @@ func (e *evidence) findDispute(sample int) int {
 	return slices.IndexFunc(e.disputes, func(d dispute) bool { return d.sample == sample })
 }
 
+// Accuser returns the keeper that has opened a sample's dispute, or 0 if there is none or it has started anew.
+func (c *Court) Accuser(claim uint32, sample int) uint64 {
+	known := c.status(claim)
+	if at := known.findDispute(sample); at >= 0 && len(known.disputes[at].wrongBy) > 0 {
+		return known.disputes[at].wrongBy[0]
+	}
+	return 0
+}
+
 // PlanRuling returns what a well-formed ruling of this epoch changes.
 func (s *View) PlanRuling(r *pb.Ruling) Change {
 	if !s.awaitsCover(r.GetClaim()) || !s.isKeeper(r.GetKeeper()) {

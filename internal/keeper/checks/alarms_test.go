@@ -1,0 +1,103 @@
+package checks
+
+import (
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/support/testmode"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
+)
+
+// accuseAll has a keeper call one sample of each of its rulings wrong.
+func (w *world) accuseAll(keeper uint64) {
+	w.edit = func(c *pb.Command) bool {
+		if r := c.GetRuling(); r.GetKeeper() == keeper {
+			for sample := range vote.ParseSamples(r.GetClean()).Each() {
+				r.Wrong, r.Sample, r.Clean = true, uint32(sample), vote.Samples{}.Append(nil)
+			}
+		}
+		return true
+	}
+}
+
+func (w *world) doubtedBy(keeper uint64) (samples int) {
+	for _, r := range w.ran {
+		if r.keeper == keeper {
+			samples += r.doubted.Within(r.samples).Len()
+		}
+	}
+	return samples
+}
+
+func TestOnlyTheFirstFalseAlarmsOfAKeeperTakeTwoEngines(t *testing.T) {
+	const hosts, liar, sound = 150, 1, 2
+	w := newWorld(t, 4, equalWeights(hosts), 0)
+	w.accuseAll(liar)
+	for i := range w.Hosts {
+		w.at(time.Duration(i)*5*ms, func() { w.open(w.Hosts[i : i+1]) })
+	}
+	w.vote(w.Hosts, protocol.FirstRound, ms, ms)
+	w.runTo(hosts * 5 * ms)
+	w.wantFinalBy(w.now + 3*takeover)
+	if doubted := w.doubtedBy(sound); doubted < mostFalseAlarms || doubted > 2*mostFalseAlarms || w.counts().GetAccepted() != hosts {
+		t.Errorf("a keeper ran %d samples in two engines: {%v}", doubted, w.counts())
+	}
+}
+
+func TestTrueAccusationsAlwaysTakeTwoEngines(t *testing.T) {
+	const hosts, fakes = 60, 50
+	w := newWorld(t, 3, append(equalWeights(hosts-fakes), make([]uint64, fakes)...), fakes)
+	for i := range w.Hosts {
+		w.at(time.Duration(i)*5*ms, func() { w.open(w.Hosts[i : i+1]) })
+	}
+	w.runTo(time.Second)
+	if doubted := w.doubtedBy(1) + w.doubtedBy(2) + w.doubtedBy(3); doubted != fakes {
+		t.Errorf("%d samples of %d fakes ran in two engines for their disputes", doubted, fakes)
+	}
+}
+
+func TestFalseAlarmsKeepNoClaimFromTheCall(t *testing.T) {
+	testmode.Full(t)
+	const hosts, silent, liar = 400, 100, 1
+	w := newWorld(t, 4, equalWeights(hosts), 0)
+	w.sampleTime, w.logDelay = 5*ms, 200*ms
+	w.asOnAModule()
+	w.accuseAll(liar)
+	w.open(w.Hosts)
+	w.vote(w.Hosts[silent:], protocol.FirstRound, 500*ms, 700*ms)
+	for w.counts().GetCalled() == 0 && w.now < 5*time.Second {
+		w.step()
+	}
+	w.runTo(w.now + w.logDelay)
+	if 50*w.counts().GetCalled() < 49*hosts {
+		t.Errorf("after %v, the first call left many claims out: {%v}", w.now, w.counts())
+	}
+}
+
+func TestFalseAlarmsShieldNoClaimFromSecretSamples(t *testing.T) {
+	const liar = 1
+	for _, c := range []struct {
+		accused       vote.Samples
+		earlierAlarms int
+	}{{vote.UnbondedSpot(), 0}, {vote.UnbondedSpot(), mostFalseAlarms}, {vote.All(), mostFalseAlarms}} {
+		wrong := vote.Spot().Union(vote.UnbondedSpot()).Complement()
+		w, claim := onAModule(t, 4, wrong)
+		w.keepers[liar-1].dead = true
+		for _, k := range w.keepers {
+			k.begin(w.Open(), 0)
+			e := k.classes[0].epoch
+			e.checker, e.falseAlarms[liar] = &buggyChecker{checker: e.checker, w: w}, c.earlierAlarms
+			e.secrets.scoreASample /= 4
+		}
+		for sample := range c.accused.Each() {
+			ruling := &pb.Ruling{Epoch: w.Open().Number(), Claim: claim, Keeper: liar, Clean: vote.Samples{}.Append(nil), Wrong: true, Sample: uint32(sample)}
+			w.batch = append(w.batch, &pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
+		}
+		w.wantFinalBy(time.Second)
+		if w.Open().Finding(claim) == nil {
+			t.Errorf("with %d samples accused after %d false alarms, a claim that rests on a bug was accepted", c.accused.Len(), c.earlierAlarms)
+		}
+	}
+}
