@@ -100,3 +100,9 @@ A host of a crowd holds two connections, where above 4,000 hosts a server it hel
 ## A call went back to the relay that it had caught
 
 Under the race detector `TestAnExportArrivesWholeBesideARelayThatCutsOrRefusesIt` failed in 6 of 20 runs. We first guessed that the honest relay was merely late. The call's steps showed otherwise. Catching the liar moved the client, and the call began to greet its new home before the liar's try had ended. That end then counted as a refusal, so the rule that sits out an election on one connection dropped the greeting, and went back to the liar. A server that was found at fault during its try no longer counts for that rule.
+
+## A call that never ended
+
+A path may pass handshakes and stall every request, as one does that loses large packets. Each redial then won, and a try that lost its connection to a redial counted as no failure, so the call's patience never began. `assay credit` dialled every 2.5 s for as long as we let it, where version 6 gave up after 70 s. The property tests had no such path. An old case, `stalled_forget_unlists_a_sound_backup`, showed it, after it had been filed as outdated for another reason.
+
+We first let the second such loss start the patience, and still went back at once. Among 30 servers the redials then kept the call from those that it had not tried, and a post waits for those, so it still did not end. Now only the first redial at a server is free, and later ones are failures like any other. The command exits with 3 after 25 s. `TestACallEndsThoughItsRequestStallsEveryNewConnection`

@@ -95,8 +95,8 @@ type visit struct {
 	moves int
 	// restUntil is when it may be asked again, and askedUntil the end of the pause that it has asked for.
 	restUntil, askedUntil time.Time
-	// broke is set once an open connection has broken, and mayReturn until the try that follows that at once.
-	broke, mayReturn bool
+	// broke is set once an open connection has broken, replaced once a redial has won, and mayReturn until the try that follows either at once.
+	broke, replaced, mayReturn bool
 	// paid is set if the client has spent a token on moving here.
 	paid bool
 }
@@ -144,7 +144,7 @@ func (c *Call[S]) Prolong(until time.Time) { c.giveUpAt = latest(c.giveUpAt, unt
 func (c *Call[S]) Renew() {
 	c.troubleAt, c.failedAt, c.giveUpAt = time.Time{}, time.Time{}, time.Time{}
 	for _, v := range c.visits {
-		v.broke = false
+		v.broke, v.replaced = false, false
 	}
 }
 
@@ -289,9 +289,12 @@ func (c *Call[S]) jitter(d time.Duration) time.Duration {
 func (c *Call[S]) noteFailure(t *try[S], failure Kind, asked time.Duration) {
 	c.tries = slices.DeleteFunc(c.tries, func(other *try[S]) bool { return other == t })
 	v := c.visits[t.ID]
-	if failure == Lost && (t.wasConnected && !v.broke || !t.redialledAt.IsZero() && t.Connected) && !c.Once {
+	// On a path that stalls each request every redial succeeds, so only the first is no failure.
+	isReplaced := !t.redialledAt.IsZero() && t.Connected
+	if failure == Lost && (t.wasConnected && !v.broke || isReplaced && !v.replaced) && !c.Once {
 		// A broken connection says little of its server, and a dial will show at once if that is down.
-		v.broke, v.mayReturn, v.failure, v.restUntil = true, true, Look, c.now
+		v.broke, v.replaced = true, v.replaced || isReplaced
+		v.mayReturn, v.failure, v.restUntil = true, Look, c.now
 		return
 	}
 	if c.troubleAt.IsZero() {

@@ -129,6 +129,21 @@ func TestAPostFindsTheSoundServerInTimeAndEveryCallEnds(t *testing.T) {
 	})
 }
 
+// Such a path passes small packets and loses large ones, so every redial succeeds.
+func TestACallEndsThoughItsRequestStallsEveryNewConnection(t *testing.T) {
+	for seed := range uint64(testmode.Pick(10, 100)) {
+		r := newRandomCase(seed)
+		for _, l := range r.links {
+			l.down, l.frozen = false, false
+			l.serve = func(func(Kind, time.Duration), func() bool) { l.dead = true }
+		}
+		r.run()
+		if r.end != Fail || r.endedAt.Sub(dawn) < r.call.Patience {
+			t.Fatalf("seed %d: the call has not failed between the end of its patience and an hour\n%+v:%v", seed, r.call.Terms, r.log[max(len(r.log)-30, 0):])
+		}
+	}
+}
+
 // The naive model of the repeats: a tally of who has the request, and who has asked for a pause.
 func TestRepeatsKeepToTheirPausesAndNeverMeet(t *testing.T) {
 	sweep(t, func(_ uint64, r *randomCase) string {
