@@ -5,12 +5,21 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/tournament"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // Every machine has this score, so that a loss can be counted in claims.
 const evenScore = 1_000_000
+
+// Only all 128 samples in two engines would end this. The next test bounds the gain.
+func TestKnownIssueASharedEngineBugPassesPadding(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	r := tournament.Play(t, strategy(t, "padding 100%, by a bug in every engine"), small(half))
+	knownbug.Want(t, r.Padded == 0, "%d doubled claims are paid", r.Padded)
+}
 
 // journal/bonded-by-votes.md has this table, from -full.
 func TestASharedEngineBugGainsAboutOneClaimBeforeKeepersFindIt(t *testing.T) {
