@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/pace"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
+	"kestrelgrid.example/assay/internal/consensus/voting"
 )
 
 // A commit now and then is not service: a keeper that lags turns its clients away. And storms excuse much, such as
@@ -96,11 +97,19 @@ func (w *world) checkSiege() {
 	}
 	// A keeper that is a generation behind may name the same leader by chance, and has yet to pass through the views between.
 	leader, term := w.keepers[0].Leader(), w.keepers[0].Status().Term
-	isFollowed := func(k *keeper) bool { return k.Leader() == leader && k.Status().Term == term }
+	isFollowed := func(k *keeper) bool {
+		return k.Leader() == leader && k.Status().Term == term && k.hasCommittedItsBase()
+	}
 	if w.soundLeader != 0 && leader != 0 && leader != w.soundLeader {
 		w.breaks(SoundLeadersStay, "keeper %d has taken the place of keeper %d%s", leader, w.soundLeader, w.describe())
 	}
 	if !w.isLiar(leader) && leader != 0 && !slices.ContainsFunc(w.running(), func(k *keeper) bool { return !isFollowed(k) || k.whyNotServing() != "" }) {
 		w.soundLeader = leader
 	}
+}
+
+// hasCommittedItsBase is false while the view may yet commit the last leader's closing, which names that leader for the next generation.
+func (k *keeper) hasCommittedItsBase() bool {
+	s := k.State()
+	return s.View == voting.FirstView || s.CommitHead().View == s.View
 }
