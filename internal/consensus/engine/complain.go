@@ -247,7 +247,7 @@ func (n *Node) findGrievance() string {
 		return v.grudge
 	case leader.signedTwoHistories && n.hasHeir():
 		return "it has signed two histories"
-	case n.pace.BlamesLeader(): // guard: complain-of-link
+	case n.pace.BlamesLeader(leader.id): // guard: complain-of-link
 		return "its link is bad"
 	case n.committed < n.state.CommitHead().Index:
 		return "" // what this keeper waits for may be among the entries that it lacks

@@ -148,7 +148,7 @@ func (m *Monitor) Trouble() string {
 		return m.reach.trouble
 	case m.stuckFor(stoppedTicks):
 		return "this keeper has stopped applying entries"
-	case m.BlamesLeader():
+	case m.BlamesLeader(m.facts.Leader):
 		return ServesThroughOthers
 	}
 	return ""

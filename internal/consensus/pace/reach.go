@@ -82,7 +82,9 @@ func (m *Monitor) IsCutOff() bool { return m.reach.cutOff }
 
 // BlamesLeader reports whether this keeper has sound links to a majority, and none to the leader.
 // That is no reason to lag: the others pass its posts on, and a faulty leader could otherwise take any one keeper out of service.
-func (m *Monitor) BlamesLeader() bool { return m.ticks-m.reach.leaderFineTick > blameTicks }
+func (m *Monitor) BlamesLeader(leader uint64) bool {
+	return leader == m.facts.Leader && m.ticks-m.reach.leaderFineTick > blameTicks // it may have changed since the last tick
+}
 
 func (m *Monitor) findTrouble() string {
 	switch f := m.facts; {

@@ -149,6 +149,13 @@ func TestAVoteThatASnapshotHasRuledOutMayBeRepeated(t *testing.T) {
 	}
 }
 
+// In this schedule a keeper has a bad link to the liar, whose successor closes a generation before that keeper's next tick.
+func TestABadLinkToOneLeaderIsNotHeldAgainstTheNext(t *testing.T) {
+	if _, err := Run(borne[0], 1074254, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASeedReplays(t *testing.T) {
 	for seed := range testmode.Pick[uint64](2, 20) {
 		var first, again bytes.Buffer
