@@ -27,8 +27,8 @@ const (
 	longestWait = 20 * time.Second
 	// firstFlight is how many items may be under way when none has finished lately.
 	firstFlight = 1024
-	// clearFlight takes its place while what comes after the queue has no backlog, so that a burst need not wait out several round trips.
-	clearFlight = 8192
+	// clearFlight takes its place while what comes after the queue has no backlog, so that a burst waits neither for several round trips nor for a new leader's first commit.
+	clearFlight = 32768
 	// gatherTime is how long items gather after a batch that was not full, while any is under way. A signature costs less than half in company.
 	gatherTime = 5 * time.Millisecond
 )
