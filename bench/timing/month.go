@@ -9,8 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"kestrelgrid.example/assay/internal/inspect/period"
 	"kestrelgrid.example/assay/internal/setup"
@@ -42,12 +43,28 @@ func timeMonth(dir string, results *table) {
 		cmd := exec.Command(*assay, "books", "--month", time.UnixMilli(one.Stamp).UTC().Format("2006-01"), "--csv", "--network", m.layout.Network())
 		cmd.Stderr = os.Stderr
 		m.once("`books --month --csv`, cold, "+run, func() {
-			expectMonthOf(one, must(csv.NewReader(bytes.NewReader(must(cmd.Output()))).ReadAll()))
-			// Linux counts what this program held when it started the command.
-			m.note("a bound on its peak resident, "+run, "%d MB", cmd.ProcessState.SysUsage().(*syscall.Rusage).Maxrss/1e3)
+			out, peakMB := outputAndPeak(cmd)
+			expectMonthOf(one, must(csv.NewReader(out).ReadAll()))
+			m.note("its peak resident, "+run, "%d MB", peakMB)
 		})
 	}
 	m.note("the keeper's peak resident", "%d MB", m.stop())
+}
+
+// outputAndPeak runs a command. It watches the memory, since the figure that Linux gives at the end includes this program's.
+func outputAndPeak(cmd *exec.Cmd) (_ *bytes.Buffer, peakMB uint64) {
+	out := new(bytes.Buffer)
+	cmd.Stdout = out
+	check(cmd.Start())
+	running := must(procfs.NewProc(cmd.Process.Pid))
+	// One that has ended has no memory.
+	until(func() bool {
+		peak := must(running.NewStatus()).VmHWM
+		peakMB = max(peakMB, peak/1e6)
+		return peak == 0
+	})
+	check(cmd.Wait())
+	return out, peakMB
 }
 
 func expectMonthOf(one *period.Books, rows [][]string) {
