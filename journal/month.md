@@ -22,15 +22,16 @@ Earnings are not in lines, so the two ends come from checkpoints. An export begi
 
 ### Measured
 
-`B/timing --assay B/assay --month [--bucket]`, with one keeper and its client on three cores of a busy machine. The month is 1,488 copies of a real epoch of 4,000 hosts. Copies have no checkpoints, so the command's two parts are timed apart. They have no sweeps either, which add two lines for each machine and epoch.
+`B/timing --assay B/assay --month [--bucket]` times the whole command against one keeper, three times, with cold caches. The month is 1,488 copies of a real epoch of 4,000 hosts, and the last ends with a checkpoint that holds the pay of all. Copies have no sweeps, which add two lines for each machine and epoch.
 
-| part | time | peak memory |
-| --- | --- | --- |
-| the whole command, for one real epoch | 0.6 to 1.1 s | 68 MB |
-| the month's sums, from a cold disk, beside another run of the rig | 13.6, 12.1 and 12.2 s | 411 MB in the keeper |
-| the month's sums, from a bucket 30 ms away | 8.1, 8.0 and 8.3 s | 502 MB in the keeper |
+| the month is | machine | time | the command's peak | the keeper's |
+| --- | --- | --- | --- | --- |
+| on the keeper's disk | idle, 32 cores | 7.0, 7.1 and 7.1 s | at most 441 MB | 267 MB |
+| in a bucket 30 ms away | six cores of a busy one | 15.5, 12.7 and 14.7 s | 71 to 76 MB | 555 MB |
 
-The command keeps one row an account, however many epochs it reads. Its memory over a whole month was not measured, and nor was `--from-backup`, which decodes every record on one core.
+The command keeps one row an account, however many epochs it reads. At first it seemed to take 441 MB, and 1,505 MB with a bucket. Those were the rig's own: Linux counts a parent's peak in its child's, and the rig holds the bucket in memory. It now watches the child. A run with a bucket on the idle machine gave no figures: its host starved it, and it was cut off after 240 s.
+
+`--from-backup`, which decodes every record on one core, was not measured.
 
 ## Losses
 
