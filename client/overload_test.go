@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -85,5 +86,28 @@ func TestAnOverloadedKeeperIsLeftAtOnceOnlyForAnOpenConnection(t *testing.T) {
 		if c.route.memory.Budget.ReadyAt().After(time.Now().Add((1 - schedule.MostLost) * schedule.LostEvery)) {
 			t.Error("a move that was served has cost a hedge")
 		}
+	})
+}
+
+// dialsOfAPostAtStarvedRelays returns how many a host of a crowd adds to its paths, if all relays are silent for some time.
+func dialsOfAPostAtStarvedRelays(t *testing.T, silence time.Duration) int32 {
+	c, relays := clientOfRelays(t, 8)
+	must[any](t)(nil, claim(t, c))
+	sealIn(c, 4*time.Minute, 12_000)
+	connectPaths(t, c)
+	starve(relays, silence)
+	before := total(relays, dialsOf)
+	must[any](t)(nil, claim(t, c))
+	return total(relays, dialsOf) - before
+}
+
+// Relays at ten times their capacity are silent for so long that a host takes them for dead, and a dial costs one as much as 15 calls.
+func TestKnownIssueAHeavyOverloadOfRelaysFeedsItself(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		if dials := dialsOfAPostAtStarvedRelays(t, 6*time.Second); dials > 0 {
+			t.Errorf("with relays that are silent for 6 s, a post made %d dials", dials)
+		}
+		dials := dialsOfAPostAtStarvedRelays(t, 20*time.Second)
+		knownbug.Want(t, dials == 0, "with relays that are silent for 20 s, a post made %d dials", dials)
 	})
 }
