@@ -40,7 +40,11 @@ func (s *HostSession) await(ctx context.Context, r *pb.WatchRequest) (*pb.WatchR
 		return early != nil || b.News.GetEpoch().GetRevision() > r.GetAfterRevision() || s.news.corrections.Load() != corrections
 	}
 	if s.unconfirmed.Load() {
-		end, isNews = time.Now().Add(catchUpWait), func(b Bulletin) bool { return b.News.GetEpoch().GetPhase() == pb.Phase_PHASE_WORK }
+		isNews = func(b Bulletin) bool { return b.News.GetEpoch().GetPhase() == pb.Phase_PHASE_WORK }
+		// A host that has verified the challenge asks after revision 0. Any other answer would end its work.
+		if r.GetAfterRevision() != 0 {
+			end = time.Now().Add(catchUpWait)
+		}
 	}
 	if b, alive := s.news.await(ctx, time.Until(end), isNews); alive {
 		s.unconfirmed.Store(early != nil)

@@ -44,12 +44,20 @@ func TestFalseEarlyNewsCostAHostNoWork(t *testing.T) {
 }
 
 func TestEarlyNewsOfTheTrueChallengeSteerNothingElse(t *testing.T) {
+	wantAllWorkFromEarlyNews(t, time.Second)
+}
+
+func TestWorkOnEarlyNewsOutlastsALateSecondSignature(t *testing.T) {
+	wantAllWorkFromEarlyNews(t, 3*time.Second)
+}
+
+func wantAllWorkFromEarlyNews(t *testing.T, othersLag time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		r := heldRecord(t, ledgertest.Config{Weights: equalWeights(1)})
 		keepers := newFiveKeepers(r, false)
 		keepers.all[0].lie = aheadOfTheOthers(func(e *pb.Epoch) { e.Version = protocol.Version2 })
 		for _, k := range keepers.all[1:] {
-			k.lie = altering(func(*pb.StreamBulletinsResponse) { time.Sleep(time.Second) })
+			k.lie = altering(func(*pb.StreamBulletinsResponse) { time.Sleep(othersLag) })
 		}
 		r.start(0, tireless, keepers.install)
 		time.Sleep(10 * time.Second)
