@@ -249,7 +249,7 @@ func (n *Node) findGrievance() string {
 		return "it has signed two histories"
 	case n.pace.BlamesLeader(leader.id): // guard: complain-of-link
 		return "its link is bad"
-	case n.committed < n.state.CommitHead().Index:
+	case n.lacksCommitted():
 		return "" // what this keeper waits for may be among the entries that it lacks
 	case v.refusal != "" && v.refusedAt == n.state.Tip:
 		return v.refusal
@@ -261,6 +261,12 @@ func (n *Node) findGrievance() string {
 		return "it does not change the keepers"
 	}
 	return ""
+}
+
+// lacksCommitted goes by a commit, or by two keepers' word: one that has just entered a generation has seen no commit of it.
+func (n *Node) lacksCommitted() bool {
+	isAhead := func(l *link) bool { return n.isRecent(l) && l.beat.Committed > n.committed }
+	return n.committed < n.state.CommitHead().Index || n.count(n.roster(), isAhead) > 1
 }
 
 // isToBlame reports whether the leader does what no bad link, disk or clock explains.

@@ -156,6 +156,13 @@ func TestABadLinkToOneLeaderIsNotHeldAgainstTheNext(t *testing.T) {
 	}
 }
 
+// In this schedule the liar's rejoins keep two far keepers a generation behind, so they see late that an item is committed.
+func TestKeepersThatAreAGenerationBehindReplaceNoLeader(t *testing.T) {
+	if _, err := Run(borne[0], 1079190, nil); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASeedReplays(t *testing.T) {
 	for seed := range testmode.Pick[uint64](2, 20) {
 		var first, again bytes.Buffer
