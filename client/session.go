@@ -1,10 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,8 +30,6 @@ type HostSession struct {
 	// unconfirmed is set while the host has had one keeper's word of a later challenge.
 	unconfirmed  atomic.Bool
 	claimWasSlow atomic.Bool
-	// briefedBy gave the last briefs. If it is also doubted, the next come from another keeper.
-	briefedBy, doubted atomic.Uint64
 }
 
 // ForHost returns a session for the host that signs with a key. Its streams end with life.
@@ -100,50 +96,7 @@ func (s *HostSession) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (
 	fates := func(a *pb.PostBallotResponse) string {
 		return fmt.Sprint(a.GetReceipt().GetIndex(), a.GetReceipt().GetFates())
 	}
-	answer, err := confirm(ctx, s.Client, asking((*Client).PostBallot, r), need[*pb.PostBallotResponse]{
+	return confirm(ctx, s.Client, asking((*Client).PostBallot, r), need[*pb.PostBallotResponse]{
 		isPost: true, proven: isAcknowledged[*pb.PostBallotResponse], gist: fates, alone: ifReachable[*pb.PostBallotResponse](s.Client),
 	})
-	if restsOnFalseBriefs(answer.GetReceipt(), err) {
-		s.doubted.Store(s.briefedBy.Load())
-	}
-	return answer, err
-}
-
-// GetBriefs takes briefs on one keeper's word, since a ballot that rests on false ones is refused. After that, and after
-// an answer that leaves some out, it asks another keeper. It calls a claim done only if two keepers do.
-func (s *HostSession) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
-	first, by, err := s.briefsWithout(ctx, r, s.doubted.Load())
-	if err != nil || len(first.GetDone()) == 0 || s.isAlone() {
-		return first, err
-	}
-	atOnce := &pb.GetBriefsRequest{Epoch: r.GetEpoch(), Round: r.GetRound(), Validator: r.GetValidator(), Claims: r.GetClaims()}
-	second, secondBy, err := s.briefsWithout(ctx, atOnce, by)
-	if err != nil || secondBy == by {
-		return first, ctx.Err()
-	}
-	done := slices.DeleteFunc(slices.Clone(second.GetDone()), func(claim uint32) bool {
-		_, found := slices.BinarySearch(first.GetDone(), claim)
-		return !found
-	})
-	return &pb.GetBriefsResponse{Briefs: second.GetBriefs(), Unopened: second.GetUnopened(), Findings: second.GetFindings(), Done: done}, nil
-}
-
-// briefsWithout asks another keeper than one, which may be 0. It asks any if that fails.
-func (s *HostSession) briefsWithout(ctx context.Context, r *pb.GetBriefsRequest, keeper uint64) (answer *pb.GetBriefsResponse, by uint64, err error) {
-	ask := asking((*Client).GetBriefs, r)
-	if keeper != 0 {
-		others, done := s.without([]uint64{keeper})
-		answer, by, err = whoAnswers(ctx, others, ask)
-		done()
-	}
-	if keeper == 0 || err != nil {
-		answer, by, err = whoAnswers(ctx, s.Client, func(ctx context.Context, c *Client) (*pb.GetBriefsResponse, error) {
-			return confirm(ctx, c, ask, need[*pb.GetBriefsResponse]{proven: isAny[*pb.GetBriefsResponse], held: heldFor(r.GetWaitMs())})
-		})
-	}
-	s.briefedBy.Store(cmp.Or(by, s.briefedBy.Load()))
-	if left, err := unbriefed(r.GetRound(), r.GetClaims(), answer); err != nil || len(left) > 0 || len(answer.GetFindings()) > 0 {
-		s.doubted.Store(by)
-	}
-	return answer, by, err
 }

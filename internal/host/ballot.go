@@ -72,13 +72,20 @@ func (r *round) holdTime() time.Duration {
 	return min(max(time.Since(r.began)/holdParts, shortest), millis(deadline-now.clock.now())/deadlineParts)
 }
 
-// startBallot empties the box into a ballot. The caller holds the lock.
-func (r *round) startBallot() {
+// emptyBox takes the votes out of the box. The caller holds the lock.
+func (r *round) emptyBox() draft {
 	if r.box.timer != nil {
 		r.box.timer.Stop()
 	}
 	d := r.box.draft
-	r.box = ballotBox{sending: r.box.sending + 1}
+	r.box = ballotBox{sending: r.box.sending}
+	return d
+}
+
+// startBallot empties the box into a ballot. The caller holds the lock.
+func (r *round) startBallot() {
+	d := r.emptyBox()
+	r.box.sending++
 	r.host.running.Go(func() {
 		d, fates := r.sendSoundPart(d)
 		r.change(func() {
@@ -90,11 +97,11 @@ func (r *round) startBallot() {
 
 // sendSoundPart sends a draft, and returns the part of it whose fates are still to be taken.
 //
-// One damaged brief has a whole ballot refused. Fetching again mends that as a rule. If it has not,
+// One damaged brief has a whole ballot refused. Asking another keeper mends that as a rule. If it has not,
 // the ballot is sent in halves for as long as one of them is sound, so that the brief costs only its own slots.
 func (r *round) sendSoundPart(d draft) (rest draft, fates []pb.Fate) {
 	fates = r.send(d)
-	if !allDamaged(fates) || !r.refusedBefore.Swap(true) {
+	if !allDamaged(fates) || r.mayBeMended(d) {
 		return d, fates
 	}
 	for allDamaged(fates) && len(d.tasks) > 1 && !r.damageIsWide.Load() {
@@ -108,6 +115,12 @@ func (r *round) sendSoundPart(d draft) (rest draft, fates []pb.Fate) {
 		d, fates = suspect, suspectFates
 	}
 	return d, fates
+}
+
+func (r *round) mayBeMended(d draft) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(d.tasks, r.castsNewDoubt)
 }
 
 func allDamaged(fates []pb.Fate) bool {
@@ -184,7 +197,7 @@ func (r *round) send(d draft) (fates []pb.Fate) {
 func (r *round) askAgain(d draft) {
 	r.limited.Store(true)
 	for _, t := range d.tasks {
-		r.pending = append(r.pending, t.slots)
+		r.pending = append(r.pending, openDuty{duty: t.duty, earlier: t})
 	}
 }
 
@@ -207,8 +220,8 @@ func (r *round) takeFates(d draft, fates []pb.Fate) {
 		switch own[0] {
 		case pb.Fate_FATE_DAMAGED_BRIEF:
 			// Briefs that have come damaged for a whole window will not mend.
-			if !r.pastDeadline || !r.damageIsWide.Load() {
-				r.pending = append(r.pending, t.slots)
+			if !r.pastDeadline || !r.damageIsWide.Load() || r.castsNewDoubt(t) {
+				r.setBack(t)
 			}
 		case pb.Fate_FATE_COUNTED, pb.Fate_FATE_LATE, pb.Fate_FATE_DUPLICATE, pb.Fate_FATE_NOT_CALLED:
 			r.finished++

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
@@ -55,7 +56,7 @@ func (r *round) checkAll(core *lease) {
 	w := idleWorkers.Get().(*worker)
 	size := r.stepSamples
 	// The core comes first, so that the tasks are the most urgent ones by then.
-	for core.hold(r.ctx) == nil {
+	for r.yieldToFirst(w, core); core.hold(r.ctx) == nil; r.yieldToFirst(w, core) {
 		if !r.fill(w, size) {
 			idleWorkers.Put(w)
 			return
@@ -71,6 +72,41 @@ func (r *round) checkAll(core *lease) {
 		}
 		r.finishStep(w, samples, time.Since(start))
 	}
+}
+
+// yieldToFirst keeps a worker of the second round off the cores while the first has paid checks waiting, since second votes are
+// seldom owed. Slower checks than its own are no reason, or a fake with slow samples could silence the second committees.
+func (r *round) yieldToFirst(w *worker, core *lease) {
+	if r.number == protocol.FirstRound {
+		return
+	}
+	for {
+		changed := r.first.changed.Wait()
+		level, hasTask := r.nextLevel(w)
+		if !hasTask || !r.first.hasPaidUpTo(level) {
+			return
+		}
+		core.vacate()
+		if !awaitEvent(r.ctx, changed) {
+			return
+		}
+	}
+}
+
+// nextLevel returns the level of the task that a worker would go on with, or false if there is none.
+func (r *round) nextLevel(w *worker) (uint8, bool) {
+	if len(w.begun) > 0 {
+		return w.begun[0].level, true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.queue.nextLevel()
+}
+
+func (r *round) hasPaidUpTo(level uint8) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.queue.hasPaidUpTo(level)
 }
 
 // fill gives a worker tasks until it has samples for a step, and puts a free core to work on
@@ -184,19 +220,26 @@ func (r *round) finishStep(w *worker, samples int, took time.Duration) {
 // A tag from a faulty computation is merely invalid, so no check is run twice. On a false claim
 // the vote is the zero tag, and only if the host has itself found the sample wrong.
 func (r *round) cast(t *begunTask, tags []vote.Tag) {
-	if t.noResult != nil {
-		r.finished++
-		r.counters.CheckErrors.Add(1)
+	byFinding := t.Finding != nil && t.given == nil
+	switch {
+	case t.noResult != nil:
+		t.fruitless = true
 		r.log.Warn("a sample cannot be computed here, so its claim gets no vote", "claim", t.Claim, "why", t.noResult, "advice", adviceModule)
-		return
-	}
-	if f := t.Finding; f != nil && t.given == nil {
-		if bytes.Equal(t.outputs.At(int(f.GetSample())), f.GetOpenedOutput()[:puzzle.ShortSize]) {
-			r.refute(t.task)
-			return
-		}
+	case byFinding && bytes.Equal(t.outputs.At(int(t.Finding.GetSample())), t.Finding.GetOpenedOutput()[:puzzle.ShortSize]):
+		t.fruitless = true
+		r.log.Warn("a sample that the keepers found wrong is right here", "claim", t.Claim, "advice", adviceDisagree)
+	case byFinding:
 		clear(tags)
 	}
+	if t.fruitless {
+		r.counters.CheckErrors.Add(1)
+		r.setBack(t.task)
+		return
+	}
 	t.tags = tags
+	if r.isRecalled(t.task) {
+		r.setBack(t.task)
+		return
+	}
 	r.addVotes(t.task)
 }

@@ -33,6 +33,7 @@ type API interface {
 	PostGoodbye(context.Context, *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error)
 	GetBriefs(context.Context, *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error)
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.GetProgressResponse, error)
+	ListHosts(context.Context, *pb.ListHostsRequest) (*pb.ListHostsResponse, error)
 	Module(ctx context.Context, kind string) ([]byte, error)
 }
 

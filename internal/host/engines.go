@@ -55,13 +55,13 @@ func (t *epochRun) tryEngine() {
 // awaitTrial holds a round's checks back until the trial is over, if they have more samples than that has units left.
 // Either runs in two engines, so the checks then end sooner. But many duties may never be owed, so it waits
 // only while the trial's pace would end it in half the time left. The other half then holds more checks than the whole would have.
-func (r *round) awaitTrial(duties []duty) {
+func (r *round) awaitTrial(duties []openDuty) {
 	window, samples := vote.Window, 0
 	if r.number == protocol.SecondRound {
 		window = vote.SecondWindow
 	}
 	for _, d := range duties {
-		samples += min(len(d)*window, puzzle.Samples)
+		samples += min(len(d.duty)*window, puzzle.Samples)
 	}
 	began, leftAtFirst, half := time.Now(), trust.Left(r.puzzle), r.timeLeft()/2
 	if samples <= leftAtFirst {

@@ -2,14 +2,13 @@ package host
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -93,14 +92,31 @@ func (r *round) hasUnchecked() bool {
 
 // sweep asks once for the brief of each pending duty.
 func (r *round) sweep() {
-	var duties []duty
+	var duties []openDuty
 	r.change(func() { duties, r.pending = r.pending, nil })
+	r.fetchAll(duties, min(max(time.Since(r.began).Milliseconds(), shortestWaitMs), r.longestSweepGap().Milliseconds()))
+}
+
+// sweepAtOnce is a sweep out of turn. The caller holds the lock.
+func (r *round) sweepAtOnce() {
+	duties := r.pending
+	r.pending, r.askAtOnce = nil, false
+	r.sweepsOutOfTurn++
+	r.host.running.Go(func() {
+		r.fetchAll(duties, 0)
+		r.change(func() { r.sweepsOutOfTurn-- })
+	})
+}
+
+// fetchAll asks for the briefs of any number of duties.
+func (r *round) fetchAll(duties []openDuty, waitMs int64) {
 	if len(duties) == 0 {
 		return
 	}
 	sortByClaim(duties)
+	avoided := r.avoided(duties)
 	if len(duties) <= maxBriefs {
-		r.fetch(duties, min(max(time.Since(r.began).Milliseconds(), shortestWaitMs), r.longestSweepGap().Milliseconds()))
+		r.fetch(duties, waitMs, avoided)
 		return
 	}
 	// None of several requests waits at the keeper, or it could hold up another whose claims are ready.
@@ -112,62 +128,78 @@ func (r *round) sweep() {
 		}
 		group.Go(func() {
 			defer r.requests.Release(1)
-			r.fetch(batch, 0)
+			r.fetch(batch, 0, avoided)
 		})
 	}
 }
 
-func sortByClaim(duties []duty) {
-	slices.SortFunc(duties, func(a, b duty) int { return cmp.Compare(a.claim(), b.claim()) })
+func sortByClaim(duties []openDuty) {
+	slices.SortFunc(duties, func(a, b openDuty) int { return cmp.Compare(a.claim(), b.claim()) })
 }
 
-// askBriefs asks for the briefs of some duties, which are sorted by claim. With a validator, those that it has done are left out.
-func (r *round) askBriefs(batch []duty, waitMs int64, validator []byte) (got delivery, _ error) {
+// askBriefs returns a briefing for each of some duties, which are sorted by claim, and the keeper that gave them.
+// With a validator, those that it has voted on are done, and no relay may answer.
+func (r *round) askBriefs(batch []openDuty, waitMs int64, validator []byte, avoided []uint64) (got []briefing, keeper uint64, _ error) {
 	request := &pb.GetBriefsRequest{
 		Epoch: r.sealed.GetNumber(), Round: r.number, Claims: make([]uint32, len(batch)), WaitMs: waitMs, Validator: validator,
 	}
 	for i, d := range batch {
 		request.Claims[i] = d.claim()
 	}
+	source := client.BriefSource{Avoid: avoided}
 	err := r.retryAndReport(r.ctx, "fetch briefs", func() error {
-		response, err := r.host.config.API.GetBriefs(r.ctx, request)
-		if err == nil {
-			got, err = unpack(r.rules, batch, response)
+		response, err := r.host.config.API.GetBriefs(client.WithBriefSource(r.ctx, &source), request)
+		if err != nil {
+			return err
+		}
+		got, err = readBriefs(request, response)
+		if err != nil {
+			source.Avoid = append([]uint64{source.Keeper}, avoided...)
 		}
 		return err
 	})
-	return got, err
+	if source.Keeper != 0 {
+		r.lastAsked.Store(source.Keeper)
+	}
+	return got, source.Keeper, err
 }
 
 // fetch asks for the briefs of some duties, which are sorted by claim, and queues those that come.
-func (r *round) fetch(batch []duty, waitMs int64) {
+func (r *round) fetch(batch []openDuty, waitMs int64, avoided []uint64) {
+	var from origin
+	r.change(func() { from.recalls = len(r.recalledFor) })
 	var validator []byte
-	if !r.fresh || r.limited.Load() {
+	if !r.fresh || r.limited.Load() || from.recalls > 0 {
 		validator = r.host.signer.Public()
 	}
-	got, err := r.askBriefs(batch, waitMs, validator)
+	got, keeper, err := r.askBriefs(batch, waitMs, validator, avoided)
 	if err != nil {
 		return
 	}
+	from.briefedBy = keeper
+	var forPlan []*task
 	r.change(func() {
-		r.pending = append(r.pending, got.notReady...)
-		r.finished += got.done
-		r.unchecked += len(got.tasks)
-		if r.plan.Vote == nil {
-			for i := range got.tasks {
-				r.queue.push(&got.tasks[i])
+		for i, b := range got {
+			t := r.takeBriefing(batch[i], b, from)
+			if t == nil {
+				continue
+			}
+			r.unchecked++
+			if r.plan.Vote == nil {
+				r.queue.push(t)
+			} else {
+				forPlan = append(forPlan, t)
 			}
 		}
 	})
-	if r.plan.Vote != nil {
-		r.host.running.Go(func() { r.consultPlan(got.tasks) })
+	if len(forPlan) > 0 {
+		r.host.running.Go(func() { r.consultPlan(forPlan) })
 	}
 }
 
 // consultPlan queues the tasks that Plan.Vote does not give up.
-func (r *round) consultPlan(tasks []task) {
-	for i := range tasks {
-		t := &tasks[i]
+func (r *round) consultPlan(tasks []*task) {
+	for _, t := range tasks {
 		given, err := r.plan.Vote(r.ctx, r.sealed, t.Check)
 		t.given = given
 		r.change(func() {
@@ -180,98 +212,20 @@ func (r *round) consultPlan(tasks []task) {
 	}
 }
 
-// delivery is what an answer says of the duties that were asked for.
-type delivery struct {
-	tasks    []task
-	notReady []duty
-	done     int
-}
-
-var errDamagedBriefs = errors.New("the briefs that arrived are damaged")
-
-// briefing is what an answer says of one claim. It has no brief if the claim is done, or not ready.
-type briefing struct {
-	brief          *vote.Brief
-	finding        *pb.Finding
-	done, unopened bool
-}
-
-// readBriefs hands take the briefing of each thing that was asked about. After an error they are void.
-func readBriefs[T any](round uint32, asked []T, claimOf func(T) uint32, response *pb.GetBriefsResponse, take func(T, briefing)) error {
-	briefs, err := vote.ParseBriefs(response.GetBriefs(), round)
-	if err != nil {
-		return errors.Join(errDamagedBriefs, err)
-	}
-	// Every list in the answer is in the order asked for.
-	done, unopened, findings := response.GetDone(), response.GetUnopened(), response.GetFindings()
-	for _, item := range asked {
-		var b briefing
-		switch claim := claimOf(item); {
-		case len(done) > 0 && done[0] == claim:
-			b.done, done = true, done[1:]
-		case len(briefs) > 0 && briefs[0].Claim == claim:
-			b.brief, briefs = &briefs[0], briefs[1:]
-			if len(unopened) > 0 && unopened[0] == claim {
-				b.unopened, unopened = true, unopened[1:]
-			}
-			if len(findings) > 0 && findings[0].GetClaim() == claim && wellFormed(findings[0]) {
-				b.finding, findings = findings[0], findings[1:]
-			}
-		}
-		take(item, b)
-	}
-	if len(briefs)+len(done)+len(unopened)+len(findings) > 0 {
-		return errDamagedBriefs
-	}
-	return nil
-}
-
-// unpack reads the answer to a request for a batch of duties, which are sorted by claim.
-func unpack(rules *vote.Round, batch []duty, response *pb.GetBriefsResponse) (delivery, error) {
-	got := delivery{tasks: make([]task, 0, min(len(batch), len(response.GetBriefs())/vote.BriefSize(rules.Number)))}
-	if err := readBriefs(rules.Number, batch, duty.claim, response, func(d duty, b briefing) { got.add(rules, d, b) }); err != nil {
-		return delivery{}, err
-	}
-	return got, nil
-}
-
-func (got *delivery) add(rules *vote.Round, d duty, b briefing) {
-	switch {
-	case b.done:
-		got.done++
-		return
-	case b.brief == nil:
-		got.notReady = append(got.notReady, d)
-		return
-	}
-	t := newTask(rules, d, *b.brief)
-	if b.unopened {
-		t.rank = rankUnopened
-	}
-	if b.finding != nil {
-		t.Finding, t.Samples, t.rank = b.finding, vote.Only(int(b.finding.GetSample())), rankFalse
-	}
-	if len(t.slots) == 0 {
-		got.done++
-		return
-	}
-	got.tasks = append(got.tasks, t)
-}
-
-func wellFormed(f *pb.Finding) bool {
-	return f.GetSample() < puzzle.Samples && len(f.GetOpenedOutput()) >= puzzle.ShortSize
-}
-
-func newTask(rules *vote.Round, d duty, brief vote.Brief) task {
-	t := task{Check: Check{Brief: brief}, slots: d}
+// newTask returns the task that a briefing with a brief gives.
+func newTask(rules *vote.Round, d duty, b briefing) *task {
+	t := &task{Check: Check{Brief: *b.brief, Finding: b.finding}, duty: d, slots: d, stage: b.stage, rank: b.stage.rank()}
 	// A second committee's list can leave a slot with nothing to check.
-	if brief.Listed != vote.All() {
+	if t.Listed != vote.All() {
 		t.slots = slices.DeleteFunc(slices.Clone(d), func(p committee.Place) bool {
-			return rules.Checks(p.Slot, brief.Listed).Empty()
+			return rules.Checks(p.Slot, t.Listed).Empty()
 		})
 	}
 	for _, place := range t.slots {
-		t.Samples = t.Samples.Union(rules.Checks(place.Slot, brief.Listed))
+		t.Samples = t.Samples.Union(rules.Checks(place.Slot, t.Listed))
+	}
+	if b.finding != nil {
+		t.Samples = vote.Only(int(b.finding.GetSample()))
 	}
 	return t
 }

@@ -36,12 +36,21 @@ func FuzzUnpackBriefs(f *testing.F) {
 	sealed := &pb.Epoch{Rules: protocol.HostRules, Params: protocol.DefaultParams(), Seal: &pb.Seal{Claims: 10, TotalWeight: 1}}
 	rules := vote.NewRound(sealed, protocol.SecondRound)
 	f.Fuzz(func(t *testing.T, briefs []byte, done, found, sample uint32, output []byte) {
-		batch := []duty{{{Claim: 0}}, {{Claim: 5}}, {{Claim: 9}}}
-		got, err := unpack(rules, batch, &pb.GetBriefsResponse{
+		request := &pb.GetBriefsRequest{Round: protocol.SecondRound, Claims: []uint32{0, 5, 9}}
+		got, err := readBriefs(request, &pb.GetBriefsResponse{
 			Briefs: briefs, Done: []uint32{done}, Findings: []*pb.Finding{{Claim: found, Sample: sample, OpenedOutput: output}},
 		})
-		if err == nil && len(got.tasks)+len(got.notReady)+got.done != len(batch) {
+		if err == nil && len(got) != len(request.GetClaims()) {
 			t.Errorf("%+v does not account for each duty once", got)
+		}
+		for i, b := range got {
+			if b.brief == nil {
+				continue
+			}
+			task := newTask(rules, duty{{Claim: request.GetClaims()[i]}}, b)
+			if task.Claim != task.duty.claim() {
+				t.Errorf("the duty on claim %d has the brief %+v", task.duty.claim(), task.Brief)
+			}
 		}
 	})
 }

@@ -55,6 +55,8 @@ type Host struct {
 	runnerWrongOn atomic.Value
 	runner        *machineRunner
 	misses        misses.File
+	// doubted has the last two keepers whose briefs have differed.
+	doubted atomic.Pointer[[]uint64]
 	// fetchingAhead is set while a module is fetched before any epoch needs it.
 	fetchingAhead atomic.Bool
 

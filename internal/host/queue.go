@@ -22,12 +22,26 @@ const (
 	ranks
 )
 
+// origin says where a brief came from.
+type origin struct {
+	// briefedBy is the keeper that answered, as a [client.BriefSource] gives it.
+	briefedBy uint64
+	// recalls is how many the round had had when it asked.
+	recalls int
+}
+
 // task is a duty whose brief has arrived.
 type task struct {
 	Check
+	origin
 	// slots is the duty, less any slot that has no sample to check.
-	slots duty
-	rank  rank
+	duty, slots duty
+	// stage is the last that a keeper, rankedBy, has given. The epoch's progress changes the rank too.
+	rankedBy uint64
+	stage    stage
+	rank     rank
+	// fruitless is set if the check gives no vote: a sample has no result here, or the finding is wrong.
+	fruitless bool
 	// level rises each time that a module's sample proves slow. paused then holds what was done.
 	level  uint8
 	paused *begunTask
@@ -60,6 +74,21 @@ func (q *queue) hasBefore(begun *task) bool {
 		r = rankWaiting
 	}
 	return slices.ContainsFunc(q[:placeOf(r, begun.level)], func(tasks []*task) bool { return len(tasks) > 0 })
+}
+
+// hasPaidUpTo reports whether a paid task of a level, or a lower one, waits.
+func (q *queue) hasPaidUpTo(level uint8) bool {
+	return slices.ContainsFunc(q[:placeOf(rankDecided, level)+1], func(tasks []*task) bool { return len(tasks) > 0 })
+}
+
+// nextLevel returns the level of the most urgent task, or false if there is none.
+func (q *queue) nextLevel() (uint8, bool) {
+	for _, tasks := range q {
+		if len(tasks) > 0 {
+			return tasks[0].level, true
+		}
+	}
+	return 0, false
 }
 
 // pop returns the most urgent task, or nil if there is none.

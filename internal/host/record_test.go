@@ -265,3 +265,15 @@ func (r *record) GetProgress(context.Context, *pb.GetProgressRequest) (response 
 	r.read(func() { response, err = r.net.View().Progress() })
 	return response, err
 }
+
+// ListHosts gives the claimants of the last settled epoch.
+func (r *record) ListHosts(_ context.Context, q *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
+	response := new(pb.ListHostsResponse)
+	r.read(func() {
+		for _, claim := range q.GetClaims() {
+			position, _ := r.net.Settled.Claimant(claim)
+			response.Hosts = append(response.Hosts, r.net.Settled.Host(position))
+		}
+	})
+	return response, nil
+}

@@ -87,35 +87,42 @@ func (r *round) shortOfTime() bool {
 }
 
 // rankByKeeper asks for the queued tasks' briefs in the validator's name, which no relay may answer, and takes their ranks.
+// It asks another keeper each time, so a false rank lasts for one review, and shows as a stage that has fallen.
 func (r *round) rankByKeeper() {
-	ranks := map[uint32]rank{}
+	type word struct {
+		stage  stage
+		keeper uint64
+	}
+	words, avoided := map[uint32]word{}, r.avoided(nil)
 	for batch := range slices.Chunk(r.dutiesToRank(), maxBriefs) {
-		got, err := r.askBriefs(batch, 0, r.host.signer.Public())
+		got, keeper, err := r.askBriefs(batch, 0, r.host.signer.Public(), avoided)
 		if err != nil {
 			break // the others stay as they are
 		}
-		for _, d := range batch {
-			ranks[d.claim()] = rankFalse // unless it is named below, it needs no vote
-		}
-		for _, d := range got.notReady {
-			ranks[d.claim()] = rankUnopened
-		}
-		for i := range got.tasks {
-			ranks[got.tasks[i].Claim] = got.tasks[i].rank
+		for i, b := range got {
+			words[batch[i].claim()] = word{b.stage, keeper}
 		}
 	}
 	r.change(func() {
 		r.queue.reorder(func(t *task) rank {
-			if told, found := ranks[t.Claim]; found && (told >= rankUnopened || t.rank >= rankUnopened) {
-				return told
+			told, found := words[t.Claim]
+			if !found {
+				return t.rank
 			}
-			return t.rank
+			if told.stage < t.stage {
+				r.doubt(t.rankedBy, told.keeper, t.Claim)
+			}
+			t.stage, t.rankedBy = told.stage, told.keeper
+			if told.stage == stageOpened && t.rank < rankUnopened {
+				return t.rank
+			}
+			return told.stage.rank()
 		})
 	})
 }
 
 // dutiesToRank returns those of the queue, sorted by claim, if it is time to ask again. The gaps grow as those between sweeps do.
-func (r *round) dutiesToRank() (duties []duty) {
+func (r *round) dutiesToRank() (duties []openDuty) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	b := &r.backlog
@@ -124,7 +131,7 @@ func (r *round) dutiesToRank() (duties []duty) {
 	}
 	b.askKeeperAt = b.worked + min(b.worked/2, millis(r.params().GetValidationMs()/sweepsPerWindow))
 	for _, t := range r.queue.all() {
-		duties = append(duties, t.slots)
+		duties = append(duties, openDuty{duty: t.duty})
 	}
 	sortByClaim(duties)
 	return duties

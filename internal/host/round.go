@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,7 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
@@ -37,22 +36,30 @@ type round struct {
 	// stepSamples is how many samples a worker computes at a time.
 	stepSamples int
 
-	// refusedBefore is set once a ballot was refused for its briefs, and damageIsWide once both halves of one were.
-	refusedBefore, damageIsWide atomic.Bool
+	// lastAsked gave the last answer of briefs. The next is asked of another keeper.
+	lastAsked atomic.Uint64
+	// damageIsWide is set once both halves of a ballot were refused for their briefs.
+	damageIsWide atomic.Bool
+	// changed fires after each move.
+	changed wake.Signal
 	// limited is set once a ballot was refused for votes that are not needed.
 	limited atomic.Bool
 	// pressed is set once a review has found time short, and timedUsual once a worker has then begun to time a module's samples.
 	pressed, timedUsual atomic.Bool
 
-	mu    sync.Mutex
-	drawn bool
-	// refuted has the claims whose finding this machine has not borne out.
-	refuted []uint32
-	pending []duty
-	// fetching is set while a goroutine asks for the briefs of the pending duties.
-	fetching bool
-	queue    queue
-	workers  int
+	mu      sync.Mutex
+	drawn   bool
+	pending []openDuty
+	// vacant has the duties whose slots have no sample, by one keeper's list. awaitsVacant is set while a timer runs for them.
+	vacant       []openDuty
+	awaitsVacant bool
+	// recalledFor has the keepers whose briefs have led to a recall of the tasks in hand.
+	recalledFor []uint64
+	// fetching is set while a goroutine asks for the briefs of the pending duties, and askAtOnce if they are not to wait for it.
+	fetching, askAtOnce bool
+	sweepsOutOfTurn     int
+	queue               queue
+	workers             int
 	// unchecked counts the duties that have a brief and no vote yet. drained is signalled when there is none.
 	unchecked int
 	drained   chan struct{}
@@ -81,15 +88,14 @@ func startRound(v *validator, number uint32) *round {
 func (r *round) run() {
 	duties := r.draw()
 	r.awaitTrial(duties)
-	if r.onModule() && r.number == protocol.FirstRound {
-		all := slices.Clone(duties)
-		r.host.running.Go(func() { r.confirmFindings(all) })
+	if r.onModule() && len(duties) > 0 {
+		r.host.running.Go(r.confirmFindings)
 	}
 	r.change(func() { r.drawn, r.duties, r.pending, r.fetching = true, len(duties), duties, true })
 	r.fetchPending()
 }
 
-func (r *round) draw() []duty {
+func (r *round) draw() []openDuty {
 	r.rules = r.host.config.Seals.round(r.sealed, r.number)
 	if r.rules == nil {
 		return nil
@@ -105,11 +111,15 @@ func (r *round) draw() []duty {
 	if r.onModule() {
 		r.stepSamples = 1
 	}
+	return r.listDuties()
+}
+
+func (r *round) listDuties() []openDuty {
 	places := r.rules.Places(committee.Seat{Offset: r.seat.GetOffset(), Weight: r.seat.GetWeight()}, nil)
-	duties := make([]duty, 0, min(len(places), int(r.sealed.GetSeal().GetClaims())))
+	duties := make([]openDuty, 0, min(len(places), int(r.sealed.GetSeal().GetClaims())))
 	for first, end := 0, 1; end <= len(places); end++ {
 		if end == len(places) || places[end].Claim != places[first].Claim {
-			duties = append(duties, places[first:end])
+			duties = append(duties, openDuty{duty: places[first:end]})
 			first = end
 		}
 	}
@@ -122,6 +132,7 @@ func (r *round) change(move func()) {
 	defer r.mu.Unlock()
 	move()
 	r.dispatch()
+	r.changed.Fire()
 }
 
 // dispatch starts the fetch, the first worker and the ballot that are due.
@@ -129,6 +140,10 @@ func (r *round) dispatch() {
 	if r.ctx.Err() != nil {
 		return
 	}
+	if r.askAtOnce {
+		r.sweepAtOnce()
+	}
+	r.dispatchVacant()
 	if len(r.pending) > 0 && !r.fetching {
 		r.fetching = true
 		r.host.running.Go(r.fetchAgain)

@@ -102,7 +102,7 @@ func (r *round) owesVotes() bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.drawn || r.unchecked+len(r.box.tasks)+r.box.sending > 0 || r.fetching
+	return !r.drawn || r.unchecked+len(r.box.tasks)+r.box.sending+r.sweepsOutOfTurn > 0 || r.fetching
 }
 
 // nextWorkAt returns the earliest time of the work phase that follows an epoch's.
