@@ -18,7 +18,8 @@ import (
 const repeatAfter, longestRepeat = 250 * time.Millisecond, 5 * time.Minute
 
 // HostSession is a client for one host. Its news are bulletins, its posts are acknowledged by two keepers,
-// and what neither covers it asks of two. It takes one keeper's word only while it can reach no other.
+// and what neither covers it asks of two. A faulty keeper can stall the record and so be the only one to answer. So no lone
+// refusal ends a post, and a standing that only one keeper gave is read again.
 type HostSession struct {
 	*Client
 	life context.Context
@@ -30,6 +31,8 @@ type HostSession struct {
 	// unconfirmed is set while the host has had one keeper's word of a later challenge.
 	unconfirmed  atomic.Bool
 	claimWasSlow atomic.Bool
+	// heardAlone is set while the last standing is one keeper's word.
+	heardAlone atomic.Bool
 }
 
 // ForHost returns a session for the host that signs with a key. Its streams end with life.
@@ -72,7 +75,7 @@ func (s *HostSession) PostOpening(ctx context.Context, r *pb.PostOpeningRequest)
 // postOrRepeat does not wait for the repeat, since a host plans by how long its posts take. The repeat has the post logged if the first keeper has not.
 func postOrRepeat[T acknowledged](ctx context.Context, s *HostSession, post, repeat question[T]) (T, error) {
 	answer, by, err := whoAnswers(ctx, s.Client, func(ctx context.Context, c *Client) (T, error) {
-		return confirm(ctx, c, post, need[T]{isPost: true, proven: isAny[T], alone: ifReachable[T](c)})
+		return confirm(ctx, c, post, need[T]{isPost: true, proven: isAny[T]})
 	})
 	speakers.Note(ctx, by)
 	if err != nil || isAcknowledged(answer) || s.isAlone() { // guard: repeat-post
@@ -91,12 +94,16 @@ func postOrRepeat[T acknowledged](ctx context.Context, s *HostSession, post, rep
 	return answer, nil
 }
 
-// PostBallot returns a receipt whose fates two keepers give.
+// PostBallot returns a receipt whose fates two keepers give. Before keepers sign bulletins, that of the only one that answers will do.
 func (s *HostSession) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
 	fates := func(a *pb.PostBallotResponse) string {
 		return fmt.Sprint(a.GetReceipt().GetIndex(), a.GetReceipt().GetFates())
 	}
+	alone := func(ctx context.Context, o opinion[*pb.PostBallotResponse]) bool {
+		newest, _ := s.news.latest()
+		return o.err == nil && newest.News == nil && ifReachable[*pb.PostBallotResponse](s.Client)(ctx, o)
+	}
 	return confirm(ctx, s.Client, asking((*Client).PostBallot, r), need[*pb.PostBallotResponse]{
-		isPost: true, proven: isAcknowledged[*pb.PostBallotResponse], gist: fates, alone: ifReachable[*pb.PostBallotResponse](s.Client),
+		isPost: true, proven: isAcknowledged[*pb.PostBallotResponse], gist: fates, alone: alone,
 	})
 }

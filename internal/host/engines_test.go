@@ -3,13 +3,18 @@ package host
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/support/testmode"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/trust"
 	"kestrelgrid.example/assay/vote"
@@ -86,6 +91,47 @@ func TestABugThatTheTrialMissesMisleadsAValidatorOnceAndCostsItNothing(t *testin
 		h.stop()
 		h = r.start(0, honest, played.install, withDir)
 		r.until(claimed)
+		synctest.Wait()
+		h.log.want(t, trust.ErrOutvoted.Error())
+	})
+}
+
+func TestAValidatorThatIsMisledOnASecondCommitteeLearnsToo(t *testing.T) {
+	testmode.Full(t)
+	synctest.Test(t, func(t *testing.T) {
+		const wrong = 32
+		r := serve(t, ledgertest.New(t, ledgertest.Config{Weights: []uint64{testScore, 0}, Module: unseenModule()}))
+		var buggy atomic.Value
+		played := &playedRunner{wrongSample: func(job puzzle.Job, i uint64) bool { return buggy.Load() == puzzle.Unit{Job: job, Index: i} }}
+		// It has no part in the bait's first committee.
+		secondOnly := &tap{after: func(request, response proto.Message) error {
+			if q, _ := request.(*pb.GetBriefsRequest); q.GetRound() == protocol.FirstRound {
+				proto.Reset(response)
+				response.(*pb.GetBriefsResponse).Done = q.GetClaims()
+			}
+			return nil
+		}}
+		h := r.start(0, honest, played.install, secondOnly.install)
+		bait := r.net.Hosts[1]
+		r.until(claimed)
+		r.write(func() { bait.Claim(16*testScore, 16*testScore) })
+		e := r.until(sealed)
+		r.write(func() {
+			job := puzzle.NewJob(bait.Network, e.GetNumber(), e.GetChallenge(), bait.Public())
+			buggy.Store(puzzle.Unit{Job: job, Index: puzzle.Pick(e.GetSeal().GetId(), bait.Public(), bait.Tree.Score())[wrong]})
+			opening := bait.OpeningCommand()
+			opening.GetOpening().Outputs[wrong*puzzle.ShortSize+1] ^= 1
+			r.net.Unsigned = true
+			r.net.Log(opening)
+			claim := bait.In(r.net.Open()).GetClaim().GetIndex()
+			r.net.Call(claim)
+			r.net.Log(r.net.Ruling(claim, 1, vote.UnbondedSpot().Union(vote.Only(wrong))))
+			r.net.Log(r.net.Ruling(claim, 2, vote.UnbondedSpot()))
+		})
+		if p := r.net.Hosts[0].In(r.settle()).GetPayout(); p.GetWrongVotes() == 0 {
+			t.Fatalf("it was not misled: %v", p)
+		}
+		r.until(sealed)
 		synctest.Wait()
 		h.log.want(t, trust.ErrOutvoted.Error())
 	})

@@ -291,3 +291,55 @@ func TestAnInventedFindingWithTheRightOutputCostsAHostNoVote(t *testing.T) {
 		h.log.want(t, "is right here")
 	})
 }
+
+// A faulty keeper of a bare majority can stop the record, and so be the only one that answers.
+func TestAKeeperThatIsAloneInAnOutageCostsAHostNoPay(t *testing.T) {
+	testmode.Full(t)
+	all := liesToHosts()
+	lies := map[string]lie{
+		"lowers the score": alteringNews(sealed, func(a *pb.WatchResponse) { a.Standing.Score /= 2 }),
+		"raises the score": alteringNews(sealed, func(a *pb.WatchResponse) { a.Standing.Score = 1 << 40 }),
+	}
+	for _, name := range []string{
+		"refuses an opening", "refuses a ballot", "acknowledges an opening", "acknowledges a ballot",
+		"calls the duties done", "hides the claim", "calls the claim opened", "hides the seat",
+	} {
+		lies[name] = all[name]
+	}
+	for name, told := range lies {
+		t.Run("it "+name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				r := newRecord(t, equalWeights(2)...)
+				keepers := newFiveKeepers(r, false)
+				var isOver atomic.Bool
+				keepers.all[0].lie = told
+				for _, k := range keepers.all[1:] {
+					k.lie = func(request proto.Message, truth func() (proto.Message, error)) (proto.Message, error) {
+						answer, err := proto.Message(nil), error(nil)
+						if _, isLook := request.(*pb.WatchRequest); isLook {
+							answer, err = truth()
+						}
+						var isSealed bool
+						r.read(func() { isSealed = sealed(r.net.View().Summary()) })
+						switch {
+						case isSealed && !isOver.Load():
+							return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no majority")
+						case answer != nil:
+							return answer, err
+						}
+						return truth()
+					}
+				}
+				h := r.start(0, Plan{Target: testScore, Work: slowWork}, keepers.install)
+				r.start(1, honest)
+				r.until(sealed)
+				time.Sleep(10 * time.Second)
+				isOver.Store(true)
+				if r.wantPaid(r.settle(), 0, testScore); t.Failed() {
+					t.Log(h.log.String())
+				}
+			})
+		})
+	}
+}
