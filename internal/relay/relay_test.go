@@ -344,3 +344,21 @@ func TestOneFaultyKeeperThatIsShunnedAnswersNothingThroughARelay(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostLearnsWhoBriefedItThroughARelayAndCanAskAnother(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	n := newNetwork(t, keepertest.Options{Keepers: 3}, 1)
+	n.Seal(n.Hosts...)
+	session := n.connect(n.file(), n.address(1), false).ForHost(t.Context(), n.Hosts[0].Signer)
+	request := &pb.GetBriefsRequest{Epoch: 1, Round: protocol.FirstRound, Claims: []uint32{0}, Validator: n.Hosts[0].Public()}
+	var asked []uint64
+	n.Until("each keeper has answered in turn", func() bool {
+		source := client.BriefSource{Avoid: asked}
+		_, err := session.GetBriefs(client.WithBriefSource(t.Context(), &source), request)
+		if err == nil && source.Keeper != 0 && !slices.Contains(asked, source.Keeper) {
+			asked = append(asked, source.Keeper)
+		}
+		return len(asked) == 3
+	})
+}
