@@ -11,10 +11,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -36,12 +38,13 @@ type briefLie func(m *busyMarket, b *briefing)
 
 // newBusyMarket gives the validator so many of each first committee's slots.
 func newBusyMarket(t *testing.T, slots uint64) *busyMarket {
-	return newBusyMarketWith(t, slots, 2*time.Second)
+	return newBusyMarketWith(t, slots, 2*time.Second, nil)
 }
 
-func newBusyMarketWith(t *testing.T, slots uint64, escalation time.Duration) *busyMarket {
+func newBusyMarketWith(t *testing.T, slots uint64, escalation time.Duration, module []byte) *busyMarket {
 	weights := append([]uint64{slots << 20, (128 - slots) << 20}, slices.Repeat([]uint64{1}, busyClaims)...)
-	m := &busyMarket{record: tunedRecord(t, func(p *pb.Params) { p.MinScore, p.EscalationMs = puzzle.Samples, escalation.Milliseconds() }, weights...)}
+	tune := func(p *pb.Params) { p.MinScore, p.EscalationMs = puzzle.Samples, escalation.Milliseconds() }
+	m := &busyMarket{record: serve(t, ledgertest.New(t, ledgertest.Config{Weights: weights, Tune: tune, Module: module}))}
 	m.keepers = newFiveKeepers(m.record, false)
 	for _, k := range m.keepers.all {
 		k.lie = altering(func(*pb.GetBriefsResponse) { m.fetches.Add(1) })
@@ -88,6 +91,18 @@ func appendBriefing(to *pb.GetBriefsResponse, round, claim uint32, b briefing) {
 	to.Briefs = b.brief.Append(to.Briefs, round)
 }
 
+// serveModule has the module come from the record, since the five keepers do not serve it.
+func (m *busyMarket) serveModule(c *Config) { c.API = moduleFrom{c.API, m.record} }
+
+type moduleFrom struct {
+	API
+	record *record
+}
+
+func (m moduleFrom) Module(ctx context.Context, kind string) ([]byte, error) {
+	return m.record.Module(ctx, kind)
+}
+
 func allClaims(uint32) bool { return true }
 
 // seal plays the epoch up to its seed, and opens some claims. Their checks in a round then take a share of the window.
@@ -99,7 +114,7 @@ func (m *busyMarket) seal(round uint32, share float64, opens func(claim uint32) 
 		}
 	})
 	if m.host == nil {
-		m.host = m.start(0, Plan{}, m.keepers.install, oneCore, afterStep(func(ctx context.Context, checks []vote.Check) error {
+		m.host = m.start(0, Plan{}, m.keepers.install, m.serveModule, oneCore, afterStep(func(ctx context.Context, checks []vote.Check) error {
 			return sleep(ctx, time.Duration(m.sampleTime.Load())*time.Duration(samplesIn(checks)))
 		}))
 	}
@@ -272,7 +287,7 @@ func TestAKeeperThatGaveFalseBriefsIsNotAskedInTheNextEpoch(t *testing.T) {
 
 func TestTrueListsThatLeaveSlotsVacantCostNoCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m := newBusyMarketWith(t, 1, 2*time.Minute)
+		m := newBusyMarketWith(t, 1, 2*time.Minute, nil)
 		m.seal(protocol.SecondRound, 0.01, allClaims)
 		time.Sleep(time.Second)
 		m.write(func() { m.net.RuleOn(vote.All().Without(vote.Only(40))) })
@@ -286,11 +301,16 @@ func TestTrueListsThatLeaveSlotsVacantCostNoCall(t *testing.T) {
 }
 
 func TestSecondChecksWaitForFirstOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := newBusyMarket(t, 32)
-		m.seal(protocol.FirstRound, 0.85, allClaims)
-		time.Sleep(time.Second)
-		m.callAll()
-		m.wantAllVotes(protocol.FirstRound)
-	})
+	testmode.Full(t)
+	for name, module := range map[string][]byte{"built-in": nil, "module": wasmtest.Mix()} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m := newBusyMarketWith(t, 4, 2*time.Second, module)
+				m.seal(protocol.FirstRound, 0.85, allClaims)
+				time.Sleep(time.Second)
+				m.callAll()
+				m.wantAllVotes(protocol.FirstRound)
+			})
+		})
+	}
 }

@@ -75,7 +75,7 @@ func (r *round) checkAll(core *lease) {
 }
 
 // yieldToFirst keeps a worker of the second round off the cores while the first has paid checks waiting, since second votes are
-// seldom owed. Slower checks than its own are no reason, or a fake with slow samples could silence the second committees.
+// seldom owed. Far slower checks than its own are no reason, or a fake with slow samples could silence the second committees.
 func (r *round) yieldToFirst(w *worker, core *lease) {
 	if r.number == protocol.FirstRound {
 		return
@@ -83,7 +83,8 @@ func (r *round) yieldToFirst(w *worker, core *lease) {
 	for {
 		changed := r.first.changed.Wait()
 		level, hasTask := r.nextLevel(w)
-		if !hasTask || !r.first.hasPaidUpTo(level) {
+		_, slower := r.patienceAt(level)
+		if !hasTask || !r.first.hasPaidUpTo(slower) {
 			return
 		}
 		core.vacate()

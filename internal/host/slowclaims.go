@@ -40,12 +40,18 @@ func (r *round) withinLevel(level uint8, worth int) (_ context.Context, _ contex
 		ctx, cancel := context.WithCancel(r.ctx)
 		return ctx, cancel, level
 	}
-	patience := max(patienceOf(level), time.Duration(r.leastPatience.Load()))
+	patience, next := r.patienceAt(level)
+	ctx, cancel := context.WithTimeout(r.ctx, patience*time.Duration(worth))
+	return ctx, cancel, next
+}
+
+// patienceAt returns the time that a task of a level has for a sample, and the first level that allows more, or the last.
+func (v *validator) patienceAt(level uint8) (patience time.Duration, next uint8) {
+	patience = max(patienceOf(level), time.Duration(v.leastPatience.Load()))
 	for next < levels-1 && patienceOf(next) <= patience {
 		next++
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, patience*time.Duration(worth))
-	return ctx, cancel, next
+	return patience, next
 }
 
 // learnPatience lets every level take an ordinary sample. Otherwise a validator that is short of time could spend
