@@ -107,6 +107,12 @@ Two more models tested these on real processes. Each find was repeated, and pass
 | find | cause | what became of it |
 | --- | --- | --- |
 | One faulty keeper took a fifth of an epoch's pay from 4 of 18 hosts. | It invented a finding with the right output. A host refuted it, and dropped the duty. No ballot was refused, so nothing led it to another keeper. The test of an invented finding had only tried a wrong output. | Fixed: a refuted duty is asked for again. Two keepers' word for every finding was the other way. It would add a call for nearly every host on a bad day, where this costs nothing until a keeper lies. |
+| One faulty keeper's second briefs listed no sample. Hosts lost 2 to 12% in every epoch. | A duty with no sample ended on one word. | Fixed, [as one kind](briefs-on-one-word.md) with the finds before and after it: no duty ends without a receipt or two keepers' word. |
+| One faulty keeper's briefs had a false score. Hosts lost 8 to 17%. | The doubt fell on whoever gave the last briefs, and the queue was computed all the same. | Fixed: each task knows who briefed it, and a refusal recalls the queue. |
+| With no liar, a busy host lost 0.6 to 0.9% once claims were called. | Second checks shared its core evenly with owed ones. | Fixed: [they wait](briefs-on-one-word.md#second-checks-wait). |
+| A validator misled on a second committee lost a fifth in each later baited epoch. | It read findings only for the first round. | Fixed: [it reads the settled epoch](briefs-on-one-word.md#learning-of-a-wrong-engine) once its account shows wrong votes. |
+| With a site lost, one faulty keeper took all pay from 4 and 5 of 5 hosts by refusing openings, and 4 to 8% by refusing ballots. | It stopped the record, and hosts took the refusal of the only keeper that answered. | Fixed: [a lone refusal ends no post](briefs-on-one-word.md#a-keeper-that-is-alone). |
+| In the same way it took all pay from 8 of 8 hosts, by a standing with no claim. | A host decided only once whether to open. | Fixed: a lone standing is read again, and the host opens if the next differs. |
 | `losses` gave nothing to a host whose long lease had just ended, or that an earlier outage had hit. Its neighbour got 23,436. | Excused epochs gave no pace, and the median counted zeros. | Fixed: 23,452. A host that missed most of the five epochs before, and the last, still counts as stopped, since the record cannot tell it from one that has. The command says how many did. |
 | `losses` by an incident's times gave 11,954 for 23,436. | Times chose the epochs that had settled by then, which is right for books. | Fixed: a time of day takes in the epoch under way. Days and months do not, or a daily run would pay an epoch twice. |
 | `losses` paid for an epoch under a brief ban. | A payout marks only a ban that outlasts the settlement. | Fixed from the feed's notices. `host status` still says only that there was no claim, and its advice now names a ban among the causes. |
