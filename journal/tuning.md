@@ -216,7 +216,7 @@ A relay passes over a keeper that is silent for 1.5 s, or [sooner](tuning.md#pac
 
 The Go client keeps a stream on each of its paths, and reads the clocks at each one's start, 6 to 12 s before each seal, and at least every hour. A running record has an entry every 5 s. So a stream is late if its newest bulletin is over 10 s old when its beat is due. The client ends it at once if its server is silent, and otherwise 30 s later. It replaces that server if another stream is on time, or if a new stream does not open within 30 s. Its calls leave a server that is 2 s behind another with a revision. Each limit grows by 0.2 ms for each host of the network.
 
-It takes briefs from one keeper, since a ballot that rests on false ones is refused. After such a refusal, or an answer that leaves some out, it asks another. Two must call a claim done.
+It takes briefs from one keeper, since a ballot that rests on false ones is refused. [No duty ends on that word](briefs-on-one-word.md).
 
 While it has no stream, as under rules 6, it polls by both paths. It works on the first challenge that it can verify, and acts on all other news once two keepers have given them.
 
