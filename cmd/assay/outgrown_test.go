@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/keeper/members"
@@ -89,11 +91,29 @@ func outgrow(t *testing.T, copyWhileAwaited bool) *outgrown {
 }
 
 func (o *outgrown) expectStopAndRefill(t *testing.T) {
-	if err := o.Halt(1); !errors.Is(err, setup.ErrOutgrown) {
-		t.Fatalf("the old disk's keeper ended with: %v", err)
+	o.expectOutgrownAndRefill(t, o.Halt(1))
+}
+
+func (o *outgrown) expectOutgrownAndRefill(t *testing.T, halt error) {
+	if !errors.Is(halt, setup.ErrOutgrown) {
+		t.Fatalf("the old disk's keeper ended with: %v", halt)
 	}
 	if _, err := keeper.Open(o.Config(1)); !errors.Is(err, setup.ErrOutgrown) {
 		t.Fatalf("its next start gives: %v", err)
+	}
+	o.data = memdisk.New()
+	o.expectRefill(t)
+}
+
+// expectForkAndRefill is for a disk that has met the others' history before their roster. Its network file is still the old one.
+func (o *outgrown) expectForkAndRefill(t *testing.T) {
+	if _, err := keeper.Open(o.Config(1)); err == nil || !strings.Contains(err.Error(), "move the data folder aside") {
+		t.Fatalf("its next start gives: %v", err)
+	}
+	o.data = memdisk.New()
+	o.Start(1)
+	if err := o.Halt(1); !errors.Is(err, members.ErrOldFile) {
+		t.Fatalf("with an empty disk and the old file it ended with: %v", err)
 	}
 	o.data = memdisk.New()
 	o.expectRefill(t)
@@ -149,7 +169,12 @@ func TestTheFirstKeepersOldDiskThatRanAloneStopsOnceItIsReached(t *testing.T) {
 			for _, id := range []string{"2", "3"} {
 				expectOn(t, o.Cluster, vouchCommand(), 0, "Keeper "+id, "--keeper", id, "--force")
 			}
-			o.expectStopAndRefill(t)
+			// A disk that awaits keeper 2 hears its votes too, and they may come before its roster.
+			if halt := o.Halt(1); copyWhileAwaited && errors.Is(halt, engine.ErrForked) {
+				o.expectForkAndRefill(t)
+			} else {
+				o.expectOutgrownAndRefill(t, halt)
+			}
 		})
 	}
 }
