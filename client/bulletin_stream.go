@@ -143,15 +143,24 @@ func (s *bulletinStream) takeEarly(signed *pb.News, encoded []byte) {
 		return
 	}
 	s.earlyAfter = revision
-	s.subscription.swapEarly(early)
-	s.subscription.onChange.Fire()
+	s.subscription.offerEarly(early)
 }
 
-func (s *subscription) swapEarly(next *pb.News) (was *pb.News) {
+func (s *subscription) offerEarly(early *pb.News) {
+	defer s.onChange.Fire()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	was, s.early = s.early, next
-	return was
+	s.early = early
+}
+
+// earlyBeside hands over the early news, once, to a caller that has the newest bulletin. Beside an older one they would seem false.
+func (s *subscription) earlyBeside(b Bulletin) (early *pb.News) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b.Index == s.newest.Index {
+		early, s.early = s.early, nil
+	}
+	return early
 }
 
 // check returns a message's news, if two keepers have signed them.

@@ -36,7 +36,7 @@ func (s *HostSession) await(ctx context.Context, r *pb.WatchRequest) (*pb.WatchR
 	var early *pb.News
 	corrections := s.news.corrections.Load()
 	isNews := func(b Bulletin) bool {
-		early = s.news.swapEarly(nil)
+		early = s.news.earlyBeside(b)
 		if !beginsWork(b.News.GetEpoch(), early.GetEpoch()) {
 			early = nil
 		}
