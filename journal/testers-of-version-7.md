@@ -217,3 +217,8 @@ It also tried the verifier's own pairing against the library's on 220 random sig
 ### A fault that did not strike
 
 `TestOneFaultyBuildBreaksNoPromiseAndNoPayout` failed once with every promise kept: the false acknowledger had acknowledged nothing, where it lies 85 to 101 times in a usual run. Our first guess, a stall during the work, did not repeat it, since hosts post at its start. A stall of 2 s at the challenge did: all of that keeper's hosts rightly left it. So the test's set-up was at fault. The two faults that wait for a post are now played up to three times until they strike. Every play is judged in full, and the test still fails if none strikes.
+
+### Two more tests that failed by chance
+
+- **An old disk that ran alone** must halt, refuse to start and be refilled. If it was copied while it awaited keeper 2, it can hear that keeper's votes before its roster, and then halts on two histories. That is as right as the halt that the test wanted. The test now takes either, and follows each to the refill. Holding the roster back by 3 s gave the second way four times in four.
+- **Early news beside slow keepers** failed 3 times in 100, in virtual time. Reading the code showed a real race: early news could be spent beside a bulletin that was no longer the newest. Mending that left 3 failures in 280. For the rest we blamed the mock, which sometimes doubled its delay to exactly the 2 s that a host waits for a second keeper, and we changed it. The second reader called that looser, and was right: after those 2 s the host dropped its work on a verified challenge. That is fixed in the host, and the mock is as it was.
