@@ -222,3 +222,9 @@ It also tried the verifier's own pairing against the library's on 220 random sig
 
 - **An old disk that ran alone** must halt, refuse to start and be refilled. If it was copied while it awaited keeper 2, it can hear that keeper's votes before its roster, and then halts on two histories. That is as right as the halt that the test wanted. The test now takes either, and follows each to the refill. Holding the roster back by 3 s gave the second way four times in four.
 - **Early news beside slow keepers** failed 3 times in 100, in virtual time. Reading the code showed a real race: early news could be spent beside a bulletin that was no longer the newest. Mending that left 3 failures in 280. For the rest we blamed the mock, which sometimes doubled its delay to exactly the 2 s that a host waits for a second keeper, and we changed it. The second reader called that looser, and was right: after those 2 s the host dropped its work on a verified challenge. That is fixed in the host, and the mock is as it was.
+
+`TestProvenWeightsAreJudged` looked among 21 simulated schedules for one with two epochs of rules 7, and took the last if it found none. Only 3 of 48 have two, since a schedule ends soon after its upgrade. So any change of the code could make it crash, and one did. It now looks among 300, and fails clearly. It also shows that the simulation seldom plays a second epoch under rules 7 beside classes.
+
+### A newcomer's reading
+
+A model that had not seen the code followed the guides from a fresh clone, after the manual was cut. It sent 20 finds to the docs. It also met three misleading messages, which are left: `sites set` prints the keepers of the old network file, `host status` advises a deposit after a withdrawal of everything, and granting a key in a refounded network asks for a `rekey` that is not needed. Once, with a bank that called payments returned and later sent, `payouts run --reconcile` on a new folder counted them as sent and did not name the clash. That was not traced.

@@ -41,7 +41,7 @@ func lossesCommand() *cobra.Command {
 That is net of fees, and counts the slow return of its weight afterwards. Leases, pauses, goodbyes, bans and offences count for nothing.
 
 The record cannot show whose fault a loss was, so give just the incident's epochs, and read the file before you credit it.`, explain.UsualEpochs),
-		Example: "  assay losses --from 120 --to 121 --csv > outage.csv\n  assay credit --id outage-120 --csv outage.csv --force",
+		Example: "  assay losses --from 120 --to 121 --csv > outage.csv\n  assay credit --id outage-120 --csv outage.csv",
 		Args:    cobra.NoArgs,
 	}
 	network, format, span := networkFlag(cmd), listFlags(cmd), spanFlags(cmd)

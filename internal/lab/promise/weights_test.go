@@ -9,21 +9,18 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// withWeights is the first schedule in which an epoch that left weights is followed by another. Some begin under earlier rules.
-var withWeights = sync.OnceValues(func() (sim.Result, error) {
-	for seed := uint64(0); ; seed++ {
-		result, err := sim.RunWithClasses(seed, nil)
-		epochs := map[uint64]bool{}
-		for _, e := range result.History.Events {
-			if proven := e.GetWeightProof(); proven != nil {
-				epochs[proven.GetTable().GetHead().GetEpoch()] = true
-			}
-		}
-		if err != nil || len(epochs) > 1 || seed == 20 {
-			return result, err
+// withWeights returns the first schedule whose last epoch began with proven weights. About one in 16 does.
+func withWeights(t *testing.T) func() (sim.Result, error) {
+	const seeds = 300
+	for seed := range uint64(seeds) {
+		schedule := sync.OnceValues(func() (sim.Result, error) { return sim.RunWithClasses(seed, nil) })
+		if p := patientOf(t, schedule); p.proofBefore() != nil && p.headBefore() != nil {
+			return schedule
 		}
 	}
-})
+	t.Fatalf("none of %d schedules has proven weights before its last epoch", seeds)
+	return nil
+}
 
 // headBefore returns the head of the weights that the last epoch began with.
 func (p patient) headBefore() *pb.WeightsHead {
@@ -43,7 +40,8 @@ func (p patient) proofBefore() *pb.WeightProof {
 
 func TestProvenWeightsAreJudged(t *testing.T) {
 	testmode.Full(t)
-	expectOf(t, func(t *testing.T) patient { return patientOf(t, withWeights) }, "weights", []ailment{
+	schedule := withWeights(t)
+	expectOf(t, func(t *testing.T) patient { return patientOf(t, schedule) }, "weights", []ailment{
 		{"no head", "has no head", func(p patient) { p.summary.Weights = nil }},
 		{"another root", "not that of its last checkpoint", func(p patient) { p.headBefore().Root[0]++ }},
 		{"another table", "sealed with another table", func(p patient) { p.headBefore().TableHash[0]++ }},
