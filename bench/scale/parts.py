@@ -289,7 +289,7 @@ class Machine:
         self.await_all("ready", [name for name in self.names if name.startswith("relay")])
         drop.mark("serving")
         self.await_all("ready", self.names)
-        observer = self.start("observer", self.script["observer"])
+        observer = self.start("observer", self.script["observer"] + (" --faulty-build" if self.args.faulty else ""))
         await_ready("the observer", observer)
         time.sleep(self.args.lead_in)
         print(f"all were ready after {time.time() - self.began:.0f} s, with the lead-in", flush=True)

@@ -24,8 +24,10 @@ started, and exits when the last epoch has been read back.`,
 	}
 	network, play := networkFlag(cmd), playFlags(cmd)
 	wait := cmd.Flags().Bool("until-stdin-closes", false, "keep reading, and put off the last read-back, until standard input ends")
+	faulty := cmd.Flags().Bool("faulty-build", false, "also record every keeper's last status, by which a run with a faulty one is judged")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		config := observer.Config{History: play.history, Ready: sayReady(cmd), Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+		config.HasFaultyBuild = *faulty
 		if config.Scenario, err = scenario.Load(play.scenario); err != nil {
 			return err
 		}

@@ -36,6 +36,8 @@ type Config struct {
 	// Ready, if set, is called once the observer has started.
 	Ready func()
 	Log   *slog.Logger
+	// HasFaultyBuild is set if a keeper is faulty although the scenario does not say so.
+	HasFaultyBuild bool
 }
 
 type observer struct {
@@ -101,7 +103,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	o.readLogs(ctx)
-	if c.Scenario.FaultyKeeper() != 0 {
+	if c.HasFaultyBuild || c.Scenario.FaultyKeeper() != 0 {
 		if err := RecordStatuses(ctx, c.Client, record); err != nil {
 			return err
 		}
