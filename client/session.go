@@ -14,8 +14,9 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// A post is repeated after repeatAfter, by when a second keeper has applied it. While none answers, that is tried for longestRepeat.
-const repeatAfter, longestRepeat = 250 * time.Millisecond, 5 * time.Minute
+// A post is repeated after repeatAfter, by when a second keeper has applied it. While none answers, that is tried at most repeatGap
+// apart, until a bulletin shows a later epoch. Before keepers sign bulletins it is tried for longestRepeat.
+const repeatAfter, repeatGap, longestRepeat = 250 * time.Millisecond, 2 * time.Second, 5 * time.Minute
 
 // HostSession is a client for one host. Its news are bulletins, its posts are acknowledged by two keepers,
 // and what neither covers it asks of two. A faulty keeper can stall the record and so be the only one to answer. So no lone
@@ -61,7 +62,7 @@ func (s *HostSession) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*p
 			return byAllPaths(ctx, c, asking((*Client).PostClaim, r))
 		}
 	}
-	answer, err := postOrRepeat(ctx, s, post, asking((*Client).PostClaim, &pb.PostClaimRequest{Claim: r.GetClaim()}))
+	answer, err := postOrRepeat(ctx, s, r.GetClaim().GetEpoch(), post, asking((*Client).PostClaim, &pb.PostClaimRequest{Claim: r.GetClaim()}))
 	news, alive := s.news.latest()
 	s.claimWasSlow.Store(alive && !races && time.Since(start) > news.Within+schedule.LeastDelay)
 	return answer, err
@@ -69,11 +70,11 @@ func (s *HostSession) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*p
 
 // PostOpening is as PostClaim.
 func (s *HostSession) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	return postOrRepeat(ctx, s, asking((*Client).PostOpening, r), asking((*Client).PostOpening, r))
+	return postOrRepeat(ctx, s, r.GetOpening().GetEpoch(), asking((*Client).PostOpening, r), asking((*Client).PostOpening, r))
 }
 
 // postOrRepeat does not wait for the repeat, since a host plans by how long its posts take. The repeat has the post logged if the first keeper has not.
-func postOrRepeat[T acknowledged](ctx context.Context, s *HostSession, post, repeat question[T]) (T, error) {
+func postOrRepeat[T acknowledged](ctx context.Context, s *HostSession, epoch uint64, post, repeat question[T]) (T, error) {
 	answer, by, err := whoAnswers(ctx, s.Client, func(ctx context.Context, c *Client) (T, error) {
 		return confirm(ctx, c, post, need[T]{isPost: true, proven: isAny[T]})
 	})
@@ -83,10 +84,12 @@ func postOrRepeat[T acknowledged](ctx context.Context, s *HostSession, post, rep
 	}
 	go func() {
 		giveUpAt := time.Now().Add(longestRepeat)
-		for pauses := retry.Doubling(repeatAfter, longestRepeat); wake.Sleep(s.life, pauses.NextBackOff(), nil); {
+		for pauses := retry.Doubling(repeatAfter, repeatGap); wake.Sleep(s.life, pauses.NextBackOff(), nil); {
 			others, done := s.without([]uint64{by})
 			_, err := repeat(s.life, others)
-			if done(); !Retryable(err) || time.Now().After(giveUpAt) {
+			done()
+			newest, _ := s.news.latest()
+			if !Retryable(err) || newest.News.GetEpoch().GetNumber() > epoch || newest.News == nil && time.Now().After(giveUpAt) {
 				return
 			}
 		}

@@ -57,6 +57,8 @@ With a site lost, one faulty keeper can stop the record and be the only one that
 
 A lone refusal now ends no post. Nor does a lone receipt with no acknowledgement, once the host has seen a bulletin. A lone standing is still used, or a host that reaches one keeper could not work at all. But it is read again after each wait for news, and the host opens its claim whenever a later one differs. The price: a host that reaches only one keeper learns no reason for a refusal, and never hears that a claim is done.
 
+A third tester then had the lone keeper answer an opening with a bare success. The repeat at another keeper gave up after 5 minutes, so a stall of 560 s took all pay from 5 of 5 hosts. It now goes on, at most 2 s apart, until a bulletin shows a later epoch.
+
 ## Second checks wait
 
 With no liar, the two rounds shared a core evenly, though second votes are seldom owed. A host that needed 85% of the window lost 0.6 to 0.9%. A second-round worker now stays off the cores while the first round has paid checks waiting.

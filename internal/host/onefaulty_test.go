@@ -310,7 +310,11 @@ func TestAKeeperThatIsAloneInAnOutageCostsAHostNoPay(t *testing.T) {
 		t.Run("it "+name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				r := newRecord(t, equalWeights(2)...)
+				outage := 10 * time.Second
+				if name == "acknowledges an opening" {
+					outage = 15 * time.Minute // the host has called the post done, and repeats it unseen
+				}
+				r := tunedRecord(t, func(p *pb.Params) { p.ValidationMs = max(p.GetValidationMs(), 3*outage.Milliseconds()) }, equalWeights(2)...)
 				keepers := newFiveKeepers(r, false)
 				var isOver atomic.Bool
 				keepers.all[0].lie = told
@@ -334,7 +338,7 @@ func TestAKeeperThatIsAloneInAnOutageCostsAHostNoPay(t *testing.T) {
 				h := r.start(0, Plan{Target: testScore, Work: slowWork}, keepers.install)
 				r.start(1, honest)
 				r.until(sealed)
-				time.Sleep(10 * time.Second)
+				time.Sleep(outage)
 				isOver.Store(true)
 				if r.wantPaid(r.settle(), 0, testScore); t.Failed() {
 					t.Log(h.log.String())
