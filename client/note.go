@@ -21,7 +21,7 @@ const mostPaths = 3
 
 // noteWork is what one note takes a relay that has half a core, with its share of the batches to keepers.
 // A server with more hosts has more cores, so they take it at most longestBurst.
-const noteWork, longestBurst = 35 * time.Microsecond, 250 * time.Millisecond
+const noteWork, longestBurst = 35 * time.Microsecond, 350 * time.Millisecond
 
 // PostNote raises a claim just before the seal. It sends the note once by each of a host's paths, and
 // returns when one server has it. That promises nothing: only the seal shows whether the note counted.

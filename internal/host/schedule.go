@@ -15,8 +15,6 @@ const (
 	changeKeeperMs = 3500
 	// closingSlackMs is for the error of the host's clock.
 	closingSlackMs = 100
-	// turnSlackMs is for a note's wait for its batch, and for the notes of a crowd that come together by chance.
-	turnSlackMs = 50
 	// A host that waited for a time in the keepers' queue posts queueFactor times that long before the seal.
 	// All hosts' last posts then arrive at no more than two thirds of the rate that the keepers have shown.
 	queueFactor = 3
@@ -100,12 +98,14 @@ func (p postPlan) margins() (safeMs, closingMs int64) {
 	return safeMs, closingMs
 }
 
-// noteMargin is that of a post which meets no crowd, unless the host's turn is earlier. A crowd's notes then
-// reach servers no faster than those read them, so no host need allow for the whole queue.
+// noteMargin is that of a post which meets no crowd. The host's turn takes the place of its slack, if that is longer.
+// A crowd's notes then reach servers no faster than those read them, so no host need allow for the whole queue.
 func (p postPlan) noteMargin() time.Duration {
 	post := p.toAnswer.quickest
-	trip := min(cmp.Or(p.noteTrip, post), post)
-	return max(ClosingMargin(p.building+min(post, CalmPost(trip))), p.building+trip+p.noteTurn+millis(turnSlackMs))
+	if p.noteTrip > 0 {
+		post = min(post, CalmPost(p.noteTrip))
+	}
+	return ClosingMargin(p.building+post) + max(p.noteTurn-millis(closingSlackMs), 0)
 }
 
 // CalmPost returns the most that a post takes with no crowd, which slows even a host's quickest. That is a note's

@@ -172,9 +172,9 @@ func TestANotesMarginGoesByItsTripAndTurnAndNoServerWidensOrNarrowsIt(t *testing
 		"a keeper that lies":   {800 * ms, 0, 1, 900 * ms, 1450 * ms},
 		"a delayed reading":    {4000 * ms, 0, 200 * ms, 400 * ms, 700 * ms},
 		"no reading":           {0, 0, 200 * ms, 400 * ms, 700 * ms},
-		"a turn, from afar":    {300 * ms, 250 * ms, 200 * ms, 400 * ms, 700 * ms},
+		"a turn, from afar":    {300 * ms, 250 * ms, 200 * ms, 400 * ms, 850 * ms},
 		"a late turn, nearby":  {20 * ms, 50 * ms, 10 * ms, 90 * ms, 160 * ms},
-		"an early one, nearby": {20 * ms, 250 * ms, 10 * ms, 90 * ms, 320 * ms},
+		"an early one, nearby": {20 * ms, 250 * ms, 10 * ms, 90 * ms, 310 * ms},
 	} {
 		plan := postPlan{epoch: &pb.Epoch{Params: protocol.DefaultParams()}, notes: true, noteTrip: c.trip, noteTurn: c.turn}
 		plan.toKeeper.quickest, plan.toAnswer.quickest = c.toKeeper, c.toAnswer
