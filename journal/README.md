@@ -248,6 +248,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [One judge](one-judge.md) | Three rigs write one history, and one set of checkers reads it. Where each old check went. |
 | [The testers of version 5](testers-of-version-5.md) | What they tried and found, and what became of each find. |
 | [A new reader's trial of the manual](reading-the-manual.md) | Where a model stumbled on its way to a paid host, and the eight limits that the cuts had lost. |
+| [A shorter manual](a-shorter-manual.md) | From 77,500 words to under 55,000, by keeping what a user acts on. Where the rest went, and what a reader then missed. |
 | [Checking rules 3 from the outside](checking-rules-3.md) | The checkers mark every tag, cover every claim and search for outputs. |
 | [Checking bonds](checking-bonds.md) | P10 follows each honest host's funds, since payouts alone miss three bugs of four. |
 | [Gray failures](gray-failures.md) | How a process is hurt without being killed. |
