@@ -1,5 +1,7 @@
 # A crowd at the servers
 
+> **Later:** [Notes go in turn](notes-in-turn.md), and the crowd loses under 0.1%.
+
 **Decision.** A relay pushes each [bulletin](bulletins.md) from one loop, takes a [note](closing-notes.md) without answering it, and probes keepers seldom while it has nothing to pass on. A stream shows whose connection it is. Keepers send each other a bulletin at once only if the other waits for it.
 
 ## The problem

@@ -40,6 +40,8 @@ With no relays, a keeper passes notes to the others. Keepers' requests to each o
 
 ## When a host sends them
 
+> **Later:** The margin goes by [a reading of the clocks, and a turn](notes-in-turn.md).
+
 The last note has the closing post's least margin: 100 ms and 1.5 times the quickest post. The first has the geometric mean of that and the safe post's margin, which is about 0.5 s in a phase of a minute and 1.3 s in one of ten. The safe post stays, since it bounds the loss if every path fails.
 
 Our first schedule sent notes whenever their margin was below the safe post's. After two early posts of 8 s each, both notes then went 12 s early and took the safe post's place, and the host claimed 0.798 of its work (`TestSlowEarlyPostsCostAHostNothing`). Notes now need the room that a closing post did.

@@ -75,3 +75,24 @@ A note's margin was one and a half times the quickest post's answer, though a no
 - Under rules 6 a host is deaf for a round trip between two polls, once in 25 s. Version 6 overlapped them. By arithmetic that costs a host 300 ms away 0.012% of a minute's work.
 - Under rules 6, news other than the challenge come one or two round trips later than they did.
 - The walk of every false field now runs the real client against five mock keepers, pushed and polled, and takes about three times the CPU.
+
+## A host that rests when leased
+
+No news tell of a lease, so such a host read its standing from two keepers before it acted on any. A slow server at the challenge then cost it 3 to 14% of its pay.
+
+| option | verdict |
+| --- | --- |
+| A count of leases in the news | It changes a final format. And in a busy market somebody's lease is always new, so the host would ask all the same. |
+| Work at once, and stop if leased | It pauses the customer's job, which the flag is there to prevent. |
+| Wait briefly, then go by the last standing | A crowd's answers are often late, so that would pause jobs too. |
+| **Ask by two paths, and begin on the first word that it is not leased** | Chosen. A lie costs the customer a pause, and it takes two keepers to keep the host from its pay. |
+
+That still costs such a host one round trip at each challenge. While leased, it reads its standing every 25 s, so that it knows of an early end.
+
+## Both questions by one path
+
+A standing needs two answers, and each went by its own path. With a site frozen at the seal, two thirds of the hosts then waited 4.5 s, and not one third. If both answers were one keeper's, the third question went back to the frozen path. Both now go by the home. In `TestARelayThatFreezesAtTheSealDelaysOnlyTheOpeningsOfItsOwnHosts` the median opening came after 0.8 s in place of 2.8, and the last after 3.9 in place of 6.7. Among 100,000 hosts, 0.75% had opened after 27 to 35 s. We could not repeat that in virtual time, and the next runs did not have it.
+
+## A late second signature
+
+A host that worked on one keeper's word of the challenge dropped that work if no bulletin bore it out within 2 s. A test that failed in one run of 25 showed it. The host has verified the challenge, so it now works on for its whole wait of 25 s.

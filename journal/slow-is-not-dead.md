@@ -121,3 +121,19 @@ That case cannot pass while each host has its own connections. By the idle machi
 | `internal/relay/overtake.go` | A host sees only its relay, and cannot tell which keeper has its post. |
 
 This is by reading. Only `frames.AddStream` was deleted.
+
+We then took three of them out, one at a time. Five tests failed without `leaveUnlessServed`, and one each without `checkNewsDelay` and the comparing of batches.
+
+### At two and four times
+
+These are single runs of `crowd.py --hosts 6000 --work 20 --validation 70 --slow ROLE --by N`, side by side on idle cores: two for keepers, one for relays and five for hosts. Keepers' cores are full from the seal on even when they are not slowed.
+
+| slowed | sends of an opening; of a ballot | connections a host | end of work to final, s | that role's CPU a host until then, ms |
+| --- | --- | --- | --- | --- |
+| keepers, by 2 | 1.54; 1.57 | 2 | 12.6 | 2.7 |
+| keepers, by 4 | 1.91; 1.55 | 2 | 24.3 | 2.9 |
+| relays, by 4 | 1.21; 1.04 | 2 | 12.8 | 0.6 |
+
+All claims passed. Twice the overload takes twice the time, so keepers keep their pace, but **the goal of 1.5 sends is missed,** and we did not trace by whom. 60,000 hosts on four cores again reached no seal, in 170 s.
+
+Relays that are silent for 20 s still get 8 to 13 dials for one post (`TestKnownIssueAHeavyOverloadOfRelaysFeedsItself`). Giving each dial its own 15 s would end that, and break the promise that a post reaches the one sound server in three quarters of its time.
