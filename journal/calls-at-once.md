@@ -22,6 +22,20 @@ On a module, keepers run a claim's two bonded samples before any other, in two e
 
 A keeper's time for a sample is measured on what it has run, which at the first call is mostly bonded samples. On a module those take about nine times as long, so it calls more readily than it should.
 
+## Later: the call goes by the turnout
+
+At 100,000 hosts, 6% of them voted over 18 s, through relays that had lost half their cores. Each claim then got a vote every 3 s, and so never fell quiet. The clock of silence also stood still, since those votes covered samples faster than keepers could. But that is the wrong rival for a call, and the call came 16 to 21 s late.
+
+| option | verdict |
+| --- | --- |
+| A shorter quiet | It would also set keepers to run the gaps, at 51 samples a claim. |
+| Call once a fixed share has voted | The share that is silent is not known, and a calm day passes through every share. |
+| **Call once the missing votes, at the pace of the last eighth of the round, would take longer than the round has so far** | A second round takes about as long as the first, so that is when it wins. Votes that come steadily never meet it. |
+
+With 400 hosts in virtual time, of which 24 vote over 3 s more, the call came at 2.2 s in place of 5.6 (`TestATrickleOfLateVotesPutsNoCallOff`).
+
+An early call has a trap. Keepers at once run the samples that a second committee cannot cover with those who have voted so far. That is 1.7% of a gap at a turnout of 75%, and 12% at 70%. So they work it out anew whenever the votes have risen by a 128th.
+
 ## What it gains
 
 `bench/bad-day/play.py --window W` on 32 idle cores, with each change put on f0e808ab by itself. Three runs of each, in turns. The number is the p99 from seed to final, plus 3.2 s for the validators' samples.
