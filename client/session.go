@@ -19,8 +19,7 @@ import (
 const repeatAfter, repeatGap, longestRepeat = 250 * time.Millisecond, 2 * time.Second, 5 * time.Minute
 
 // HostSession is a client for one host. Its news are bulletins, its posts are acknowledged by two keepers,
-// and what neither covers it asks of two. A faulty keeper can stall the record and so be the only one to answer. So no lone
-// refusal ends a post, and a standing that only one keeper gave is read again.
+// and what neither covers it asks of two. It takes the word of the only keeper that answers only among fewer than four.
 type HostSession struct {
 	*Client
 	life context.Context
@@ -32,8 +31,6 @@ type HostSession struct {
 	// unconfirmed is set while the host has had one keeper's word of a later challenge.
 	unconfirmed  atomic.Bool
 	claimWasSlow atomic.Bool
-	// heardAlone is set while the last standing is one keeper's word.
-	heardAlone atomic.Bool
 }
 
 // ForHost returns a session for the host that signs with a key. Its streams end with life.
@@ -45,6 +42,16 @@ func (c *Client) ForHost(life context.Context, host protocol.Signer) *HostSessio
 	c.paths() // the first call is to keep to them too
 	go s.news.run(life)
 	return s
+}
+
+// amongFew is a need's alone for a host. A faulty keeper can stall the record and so be the only one to answer,
+// so its word is taken only where the keepers are too few to outlast a faulty one anyway.
+func amongFew[T any](c *Client) func(context.Context, opinion[T]) bool {
+	const leastToOutlast = 4
+	if len(c.witnesses()) >= leastToOutlast {
+		return nil
+	}
+	return ifReachable[T](c)
 }
 
 // acknowledged is an answer that may carry two keepers' word. The client has then checked that.
@@ -76,7 +83,7 @@ func (s *HostSession) PostOpening(ctx context.Context, r *pb.PostOpeningRequest)
 // postOrRepeat does not wait for the repeat, since a host plans by how long its posts take. The repeat has the post logged if the first keeper has not.
 func postOrRepeat[T acknowledged](ctx context.Context, s *HostSession, epoch uint64, post, repeat question[T]) (T, error) {
 	answer, by, err := whoAnswers(ctx, s.Client, func(ctx context.Context, c *Client) (T, error) {
-		return confirm(ctx, c, post, need[T]{isPost: true, proven: isAny[T]})
+		return confirm(ctx, c, post, need[T]{isPost: true, proven: isAny[T], alone: amongFew[T](c)})
 	})
 	speakers.Note(ctx, by)
 	if err != nil || isAcknowledged(answer) || s.isAlone() { // guard: repeat-post
@@ -97,16 +104,12 @@ func postOrRepeat[T acknowledged](ctx context.Context, s *HostSession, epoch uin
 	return answer, nil
 }
 
-// PostBallot returns a receipt whose fates two keepers give. Before keepers sign bulletins, that of the only one that answers will do.
+// PostBallot returns a receipt whose fates two keepers give.
 func (s *HostSession) PostBallot(ctx context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {
 	fates := func(a *pb.PostBallotResponse) string {
 		return fmt.Sprint(a.GetReceipt().GetIndex(), a.GetReceipt().GetFates())
 	}
-	alone := func(ctx context.Context, o opinion[*pb.PostBallotResponse]) bool {
-		newest, _ := s.news.latest()
-		return o.err == nil && newest.News == nil && ifReachable[*pb.PostBallotResponse](s.Client)(ctx, o)
-	}
 	return confirm(ctx, s.Client, asking((*Client).PostBallot, r), need[*pb.PostBallotResponse]{
-		isPost: true, proven: isAcknowledged[*pb.PostBallotResponse], gist: fates, alone: alone,
+		isPost: true, proven: isAcknowledged[*pb.PostBallotResponse], gist: fates, alone: amongFew[*pb.PostBallotResponse](s.Client),
 	})
 }

@@ -24,9 +24,6 @@ func (s *HostSession) Watch(ctx context.Context, r *pb.WatchRequest) (answer *pb
 	} else {
 		answer, err = s.await(ctx, r)
 	}
-	if err == nil && s.heardAlone.Load() && answer.GetStanding() == nil && answer.GetEpoch().GetSeal() != nil {
-		answer, err = s.look(ctx, &pb.WatchRequest{Host: s.host, Rules: r.GetRules(), KnownGeneration: r.GetKnownGeneration()})
-	}
 	return proto.CloneOf(answer), err
 }
 
@@ -176,18 +173,9 @@ func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.Wa
 }
 
 func (s *HostSession) confirmWatch(ctx context.Context, r *pb.WatchRequest, gist func(*pb.WatchResponse) string) (*pb.WatchResponse, error) { // guard: second-look
-	heardAlone := false
-	alone := func(ctx context.Context, o opinion[*pb.WatchResponse]) bool {
-		heardAlone = true
-		return ifReachable[*pb.WatchResponse](s.Client)(ctx, o)
-	}
-	answer, err := confirm(ctx, s.Client, asking((*Client).Watch, r), need[*pb.WatchResponse]{
-		gist: gist, alone: alone, held: heldFor(r.GetWaitMs()), twoAtOnce: true,
+	return confirm(ctx, s.Client, asking((*Client).Watch, r), need[*pb.WatchResponse]{
+		gist: gist, alone: amongFew[*pb.WatchResponse](s.Client), held: heldFor(r.GetWaitMs()), twoAtOnce: true,
 	})
-	if err == nil {
-		s.heardAlone.Store(heardAlone)
-	}
-	return answer, err
 }
 
 // asWatched returns a bulletin in the form of an answer to Watch.

@@ -55,7 +55,9 @@ A host that is short of time now opens a connection to a second keeper, if it ha
 
 With a site lost, one faulty keeper can stop the record and be the only one that answers. Hosts took its word "while they can reach no other". Its refusal of an opening, or a standing with no claim, took all pay from 4 of 5, 5 of 5 and 8 of 8 hosts.
 
-A lone refusal now ends no post. Nor does a lone receipt with no acknowledgement, once the host has seen a bulletin. A lone standing is still used, or a host that reaches one keeper could not work at all. But it is read again after each wait for news, and the host opens its claim whenever a later one differs. The price: a host that reaches only one keeper learns no reason for a refusal, and never hears that a claim is done.
+Among four or more keepers a host now takes no lone word: no refusal, no receipt without an acknowledgement, and no standing. The price is that a host which reaches only one of them, and no relay, cannot take part.
+
+We first tried to keep such a host working. It went by a lone standing, read a sealed one again after each wait for news, and opened its claim if the next differed. The next tester told its lies in the work phase instead: a high score, another class, another cost, a later epoch. Each cost most of the pay, and mending field by field would not have ended. That code is gone.
 
 A third tester then had the lone keeper answer an opening with a bare success. The repeat at another keeper gave up after 5 minutes, so a stall of 560 s took all pay from 5 of 5 hosts. It now goes on, at most 2 s apart, until a bulletin shows a later epoch.
 

@@ -112,7 +112,7 @@ Two more models tested these on real processes. Each find was repeated, and pass
 | With no liar, a busy host lost 0.6 to 0.9% once claims were called. | Second checks shared its core evenly with owed ones. | Fixed: [they wait](briefs-on-one-word.md#second-checks-wait). |
 | A validator misled on a second committee lost a fifth in each later baited epoch. | It read findings only for the first round. | Fixed: [it reads the settled epoch](briefs-on-one-word.md#learning-of-a-wrong-engine) once its account shows wrong votes. |
 | With a site lost, one faulty keeper took all pay from 4 and 5 of 5 hosts by refusing openings, and 4 to 8% by refusing ballots. | It stopped the record, and hosts took the refusal of the only keeper that answered. | Fixed: [a lone refusal ends no post](briefs-on-one-word.md#a-keeper-that-is-alone). |
-| In the same way it took all pay from 8 of 8 hosts, by a standing with no claim. | A host decided only once whether to open. | Fixed: a lone standing is read again, and the host opens if the next differs. |
+| In the same way it took all pay from 8 of 8 hosts, by a standing with no claim. | Hosts took a lone standing too. | Our first fix read a sealed one again, and a third model got round it by lies in the work phase. Fixed: among four or more keepers a host takes no lone word. |
 | In the same way it took all pay from 5 of 5 hosts, by a bare success for openings and a stall of 560 s. A third model found this. | The repeat at another keeper gave up after 5 minutes. | Fixed: it lasts for the epoch. |
 | `losses` gave nothing to a host whose long lease had just ended, or that an earlier outage had hit. Its neighbour got 23,436. | Excused epochs gave no pace, and the median counted zeros. | Fixed: 23,452. A host that missed most of the five epochs before, and the last, still counts as stopped, since the record cannot tell it from one that has. The command says how many did. |
 | `losses` by an incident's times gave 11,954 for 23,436. | Times chose the epochs that had settled by then, which is right for books. | Fixed: a time of day takes in the epoch under way. Days and months do not, or a daily run would pay an epoch twice. |

@@ -45,8 +45,6 @@ type claimant struct {
 	secured  securing
 
 	posts
-	// triedFrom is the sealed standing that the last try to open went by. It is nil once this process has opened the claim.
-	triedFrom *pb.Standing
 }
 
 // claim does the run's work once the puzzle is loaded, unless the run ends first.
@@ -74,7 +72,6 @@ func (t *epochRun) claim(working context.Context) {
 	c.startRunner()
 	c.run(working)
 	c.supervisor.tryAgain()
-	c.openIfCorrected()
 }
 
 // puzzleOf returns the puzzle and the job of the host's own claim in an epoch. It fails only if ctx ends.

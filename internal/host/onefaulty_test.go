@@ -347,3 +347,40 @@ func TestAKeeperThatIsAloneInAnOutageCostsAHostNoPay(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeeperThatIsAloneInAnOutageCostsAHostNoWork(t *testing.T) {
+	testmode.Full(t)
+	for name, change := range map[string]func(*pb.WatchResponse){
+		"shows a high claim": func(a *pb.WatchResponse) { a.Standing.Score = 1 << 39 },
+		"names a class":      func(a *pb.WatchResponse) { a.Standing.Account.Class = "gpu" },
+		"gives a false cost": func(a *pb.WatchResponse) { a.Epoch.Params.Cost++ },
+		"ends the epoch": func(a *pb.WatchResponse) {
+			a.Epoch.Number, a.Epoch.Challenge, a.Epoch.Phase = a.GetEpoch().GetNumber()+1, nil, pb.Phase_PHASE_CHALLENGE
+		},
+	} {
+		t.Run("it "+name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const workSeconds = 200
+				r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = workSeconds * 1000 }, testScore)
+				keepers, workAt := newFiveKeepers(r, false), r.until(working).GetWorkAt()
+				for _, k := range keepers.all {
+					k.lie = func(request proto.Message, truth func() (proto.Message, error)) (proto.Message, error) {
+						_, isLook := request.(*pb.WatchRequest)
+						switch since := millis(r.clock.now() - workAt); {
+						case since < 5*time.Second || since > 90*time.Second:
+							return truth()
+						case isLook && k == keepers.all[0]:
+							return altering(change)(request, truth)
+						}
+						return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "no majority")
+					}
+				}
+				h := r.start(0, Plan{Target: testScore, Rate: 1.1 * testScore / workSeconds}, keepers.install)
+				if r.wantPaid(r.settle(), 0, testScore); t.Failed() {
+					t.Log(h.log.String())
+				}
+			})
+		})
+	}
+}

@@ -17,7 +17,6 @@ func (c *claimant) open() {
 	if v == nil {
 		return
 	}
-	c.triedFrom = v.standing
 	c.explainNoClaim(v)
 	c.noteScore(v)
 	c.score.Store(v.standing.GetScore())
@@ -47,24 +46,8 @@ func (c *claimant) open() {
 	}
 }
 
-// openIfCorrected tries again whenever the host's standing turns out to have been false. In an outage it can be one keeper's word.
-func (c *claimant) openIfCorrected() {
-	defer c.work.rest()
-	for v := c.view(); v != nil && c.triedFrom != nil; v = c.view() {
-		was, now := c.triedFrom, v.standing
-		isSame := now.GetScore() == was.GetScore() && bytes.Equal(now.GetRoot(), was.GetRoot()) && !was.GetOpened()
-		if isSame || now.GetOpened() {
-			awaitEvent(c.ctx, v.superseded)
-			continue
-		}
-		c.opened.Store(false)
-		c.givenUp.Store(false)
-		c.open()
-	}
-}
-
 var (
-	errResealed     = errors.New("the epoch has another seal, or the claim another score")
+	errResealed     = errors.New("the epoch has another seal")
 	errFailedSample = errors.New("the module failed on over half of the sampled units")
 )
 
@@ -97,7 +80,6 @@ func (c *claimant) openUnder(v *view) error {
 	})
 	switch {
 	case posted:
-		c.triedFrom = nil
 		c.log.Info("opened the claim", "score", opening.GetScore())
 	case err == nil:
 		return errResealed
@@ -178,8 +160,6 @@ func (c *claimant) completeOutputs(score uint64) (needed bool, _ error) {
 			return false, context.Canceled
 		case v.standing.GetOpened():
 			return false, nil
-		case v.standing.GetScore() != score:
-			return false, errResealed
 		case c.outputs.units() >= score:
 			return true, nil
 		}
