@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/storage/bucket"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -50,6 +51,9 @@ func onRealDisk(config *keeper.Config) string {
 
 func (d *backupDisk) feedFrom(config *keeper.Config) {
 	stream := &backup.Stream{Folder: d.folder, Data: onRealDisk(config), Network: config.Network, Genesis: config.Genesis, KeepOpenings: config.KeepOpenings}
+	if bucket.IsURL(d.folder) {
+		stream.Bucket = get(bucket.Open(context.Background(), d.folder, nil))
+	}
 	config.Backup = faultyBackup{stream, d}
 }
 

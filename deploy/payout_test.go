@@ -364,3 +364,38 @@ func TestReconcilingFinishesAPayoutWhoseRunWasKilledJustAfterItsDebit(t *testing
 	p.wantExit("pay --reconcile", 0, "Sent 300")
 	p.wantAllPaid(earned)
 }
+
+func TestAPayoutPaysBesideTwoLostMountsAndTakesNothingBesideTwoDeadKeepers(t *testing.T) {
+	t.Parallel()
+	c, _ := withLostMounts(t, 5, 3)
+	p := newPayer(t, c)
+	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
+	p.finish()
+	p.wantAllPaid(earned)
+
+	earned = append(earned, p.earn("earned again", 3, func(int) uint64 { return 100 })...)
+	p.Stop(4)
+	p.Stop(5)
+	p.Leader()
+	p.wantExit("pay", 3, "Debited 0")
+	p.wantAccounted(earned)
+}
+
+// The account is empty after that payment, and must keep its address.
+func TestALastPaymentThatComesBackIsSentAgainToItsAddress(t *testing.T) {
+	t.Parallel()
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
+	p.wantExit(`set -e; assay payouts delay 1ms; assay credit --id invoice --name golf "$(assay host init --dir golf)" 100000
+		assay host address --dir golf golf@bank.example`, 0, "")
+	p.settle()
+	p.settle()
+	p.wantExit("assay host withdraw all --dir golf && pay", 0, "")
+	p.wantExit("grep -c ',100000,golf@bank.example,sent' bank.log", 0, "1")
+	p.settle()
+	p.settle()
+	p.wantExit("sed -i '/golf@/s/sent$/returned/' bank.log; pay", 0, "Returned 100000")
+	p.settle()
+	p.settle()
+	p.finish()
+	p.wantExit("grep -c ',100000,golf@bank.example,sent' bank.log", 0, "1")
+}
