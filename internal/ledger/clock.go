@@ -167,7 +167,11 @@ func (l *Ledger) makeUpFor(outage span, next milestone) {
 // spoiltMs returns how much of the time since the challenge an outage took, with those that count as one with it.
 func (s *state) spoiltMs(outage span) int64 {
 	ms, last := max(outage.until-max(outage.since, s.summary.GetWorkAt()), 0), s.clock.lastOutage
-	if s.hasRules6() && last.until > s.summary.GetWorkAt() && outage.since-last.until < min(last.until-last.since, shortestServiceMs) {
+	lastMs := last.until - last.since
+	if s.hasRules7() {
+		lastMs = max(lastMs, s.clock.spoiltMs) // keepers that return may add an outage of a few ms, which must not end the row
+	}
+	if s.hasRules6() && last.until > s.summary.GetWorkAt() && outage.since-last.until < min(lastMs, shortestServiceMs) {
 		ms += s.clock.spoiltMs
 	}
 	return ms

@@ -45,6 +45,21 @@ func TestAnOutageNearTheSealAddsOnlyTheTimeToComeBack(t *testing.T) {
 	})
 }
 
+// Keepers that return report a few milliseconds apart, which the record can take for one more outage.
+func TestAFlickerAfterAnOutageEndsNoRow(t *testing.T) {
+	ledgertest.Since(t, protocol.Version7)
+	for servedMs, attempt := range map[int64]int{1000: 1, 6000: 0} {
+		n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{score}})
+		n.RunTo(n.Open().Summary().GetWorkAt() + 30_000)
+		n.Outage(40_000)
+		n.RunTo(n.Now + 5)
+		n.Outage(4)
+		n.RunTo(n.Now + servedMs)
+		n.Outage(40_000)
+		equal(t, "the attempt", int(n.Open().Summary().GetAttempt()), attempt)
+	}
+}
+
 func TestOutagesWithNoTimeToPostBetweenThemCountAsOne(t *testing.T) {
 	ledgertest.Since(t, protocol.Version6)
 	for servedMs, attempt := range map[int64]int{1000: 1, 6000: 0} {

@@ -15,3 +15,11 @@ The last of them must still outlast the served work. Dropping that was built, an
 **Tests.** `TestOutagesInARowCostAHostWithAJobNoPay` failed before. `TestOutagesWithNoTimeToPostBetweenThemCountAsOne` tries the rule both ways.
 
 The tester's script waits for each outage to lengthen the phase, so it no longer finishes. With that wait replaced by one for service, hosts with hooks got 68 to 87% at 42241152. They get 95 to 97% now, beside 97% without hooks. Each was one run.
+
+## It came back by a flicker
+
+That one run hid a hole. Under version 7 the same copy failed in 4 of 16 runs, and hosts with hooks got 68 to 72%. We first took it for a limit, since with 2 s of service between the outages it passed. But the work should have started again, and had not.
+
+A build that printed each outage showed why. Keepers that return report a few milliseconds apart, so the record saw an outage of 4 ms just after one of 18 s. The next long outage then joined the row only if the service before it was shorter than those 4 ms.
+
+Under rules 7 the service is compared with the whole row, and must still be under 5 s. The last outage must still outlast all the served work, so short stalls restart nothing more. Rules 6 keep the hole, for replay. `TestAFlickerAfterAnOutageEndsNoRow` failed before, and `TestBothVerifiersLetAFlickerEndARowOfOutagesOnlyUnderRules6` holds both verifiers to it.

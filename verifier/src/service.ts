@@ -112,7 +112,8 @@ export class ServiceClock {
 
   private spoiltBy({ since, until }: Span, workAt: bigint): bigint {
     const last = this.lastOutage;
-    const follows = last.until > workAt && since - last.until < least(last.until - last.since, MIN_SERVICE_MS);
+    const length = greatest(last.until - last.since, this.books.rules >= 7 ? last.spoilt : 0n);
+    const follows = last.until > workAt && since - last.until < least(length, MIN_SERVICE_MS);
     return greatest(until - greatest(since, workAt), 0n) + (this.books.rules >= 6 && follows ? last.spoilt : 0n);
   }
 

@@ -48,6 +48,28 @@ func TestBothVerifiersPassEpochsWithFarKeepersAndOutages(t *testing.T) {
 	}
 }
 
+func TestBothVerifiersLetAFlickerEndARowOfOutagesOnlyUnderRules6(t *testing.T) {
+	const workMs, outageMs = 60_000, 40_000
+	for rules, attempt := range map[uint32]uint32{protocol.Version6: 0, protocol.Version7: 1} {
+		w := newTunedWorld(t, ledger.CombineBLS, ledgertest.Config{Rules: rules, Tune: func(p *pb.Params) { p.WorkMs = workMs }})
+		w.Network.Version = rules
+		w.RunTo(w.Open().Summary().GetWorkAt() + workMs/2)
+		w.Outage(outageMs)
+		w.RunTo(w.Now + 5)
+		w.Outage(4)
+		w.RunTo(w.Now + 1000)
+		w.Outage(outageMs)
+		w.RunWhile(func() bool { return w.Open().Phase() != pb.Phase_PHASE_WORK })
+		f := w.fileOf(w.Settle())
+		if f.summary.GetAttempt() != attempt {
+			t.Errorf("under rules %d the work starts again %d times", rules, f.summary.GetAttempt())
+		}
+		if runSecondVerifier(t, Options{Network: w.Network}, []*file{f}) {
+			t.Errorf("under rules %d the second verifier fails an honest epoch", rules)
+		}
+	}
+}
+
 // tellChallenge has every keeper say that it had the challenge so late.
 func (w *world) tellChallenge(lateMs int64) {
 	stamp := w.Open().Summary().GetWorkAt()
