@@ -1,6 +1,98 @@
 # The finders' cases that no longer pass
 
-Many of the tests that this page calls looser have since been [restored](bugs/108-loosened-tests.md).
+Each bug came with a case: a script, outside this repository, that plays it on the real programs. There are 347, and 27 older reproductions.
+This page says which fail today and why, and which tests count in their place. [The second readings](#earlier-readings) of changed tests follow.
+
+A model that wrote none of version 7 played all 374 at 717fd603, six at a time, at a load of 50 to 500 on 32 cores. **343 passed on that first run.**
+Of the other 31, 24 are outdated, one is a known issue, and six had [other causes](#six-more-that-failed). Behind two of the outdated ones [hid real faults](#two-faults-behind-outdated-cases), now fixed.
+
+## Cases that fail today
+
+For each outdated case, that model made a copy with only the named step changed. All 24 copies pass, two of them only since those fixes. It also read each test against its case.
+It wrote the tests marked *new*, and nobody else has read them.
+
+| case | why it fails | the project's test | is that as strict? |
+| --- | --- | --- | --- |
+| `k20_half_silent_makes_the_next_epoch_late` | **Open.** The epoch is 19 s late. | `TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores` | It is expected to fail. |
+| `ordinary_sheet_is_refused_as_a_split_number` | `fra1,850` needs `--total`. | `TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal` | **Looser, by design:** the case wants it read without one. `R1,200` has the same shape, and is a price. |
+| `second_backup_takes_a_moved_backups_id` | Only an order lists a backup, and it needs two feeders. | `TestADebitWaitsForAMovedBackupThoughAnotherHasTakenItsPlace`, *new* | Yes. Two tests had checked the ID and the debit apart. |
+| `stalled_forget_unlists_a_sound_backup` | The same. | `TestEveryKindOfOrderCountsOnceOrNever` | Yes: the same commands, in that order. |
+| `refounding_undoes_confirmed_orders` | `init` wants `--ended`. | `TestNoChangeThatARefoundingKeepsSucceedsBeforeTheBackupHasIt`, *new* | Yes, with the same four orders. The earlier test only sorted orders into kinds. |
+| `watch_says_one_history_without_comparing` | One keeper halts on meeting the other's history, so the watch sees one head. | `TestWatchSaysNothingOfOneHistoryIfTheLargerHeadsKeeperGoesBeforeItsProof`, *new* | Yes. Only the library had a test. |
+| `old_grant_undoes_a_later_revocation` | A revoked key's debit exits with 1, not 2. | `TestAStalledGrantBringsNoPaymentsKeyBack` | Yes: the grant must be void. |
+| `undone_credit_still_holds_earnings` | An address shows as its tag. | `TestUndoingACreditLeavesTheAccountAsItWas` | Yes: exactly as much is due. |
+| `entries_of_one_keeper_kill_all_others` | The entries are refused, and it waits for them in the log. | `TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory` | Yes: the same entries, and 1 GiB of heap for all keepers, where each had 2.5 GiB. |
+| `large_owner_cannot_prove_an_epoch` | The proof comes in parts. | `TestSkipProvesEveryLineOfAnEpochThatOneProofCannotHold` | Looser by that, and each line must be proven once. |
+| `restart_in_an_outage_costs_pay` | An outage adds less time than it waits for. | `TestAHostThatRestartsInAnOutageWorksOn` | Stricter: 98% of the pay, not 74%. Its keepers are a mock. |
+| `hooks_cost_pay_in_outages` | The same. | `TestOutagesInARowCostAHostWithAJobNoPay`, and `TestAFlickerAfterAnOutageEndsNoRow`, *new* | Stricter: 99%, not 93%. The first alone missed a fault. |
+| `dated_payout_is_debited_and_never_sent` | **This and all below call the manual's payout script,** which `assay payouts run` has replaced. | `TestDebitsEqualWhatIsSentOrReturnedWhateverTheBankAndTheRunsDo` | Stricter: the bank is down, and has five more faults. Payouts have no names now. |
+| `large_payout_stays_debited_and_unpaid` | | `TestATimersPayoutsSendOrReturnEveryDebit` | Yes: over 10,000 accounts, and a limit that cuts them. |
+| `next_payout_skips_one_that_was_debited` | | the same | Stricter: the debit must be sent, not only named. |
+| `one_refused_address_stops_later_payments` | It also looks for a plain address. | the same | Yes: all but the refused account are paid. |
+| `bounced_payment_is_never_paid_again` | | `TestALastPaymentThatComesBackIsSentAgainToItsAddress`, *new* | Stricter: a warning does not do. No test had emptied an account with an address. |
+| `payouts_due_says_that_nobody_is_due` | | `TestAPayoutSaysWhatItsKeysLimitHoldsBack` | Yes, in both situations. |
+| `repeated_withdrawal_is_served_twice` | | `TestARepeatedWithdrawalIsServedOnce` | Yes, for hosts and owners. |
+| `closed_account_is_adopted` | | `TestAClosedAccountIsNotAdopted` | Yes: the ledger must refuse it. |
+| `old_freeze_undoes_a_later_thaw` | | `TestEveryKindOfOrderCountsOnceOrNever` | Yes, and the other way round. |
+| `k30_limited_key_takes_the_payouts_id` | Its copy misses the trigger, as `week-1` is no payout's ID. | `TestAnIDThatALimitedKeyTookUnderRules6StopsNoPayout`, `TestAThiefBlocksNoCommandOfAnotherRole` | Yes, with the real ID. |
+| `k15_two_lost_mounts_stop_payouts` | | `TestAPayoutPaysBesideTwoLostMountsAndTakesNothingBesideTwoDeadKeepers`, *new* | Yes. Only a single debit had a test. |
+| `k15_two_dead_keepers_stop_payouts` | It also needs `CASE_UNTOUCHED=1`, as under version 6. | the same | As strict as that: the payout waits, and takes nothing. |
+| `payout_backed_up_under_the_mount_point_is_paid_twice` | | `TestAnOrderReachesAVolumeThatIsUnmountedDuringItsWrite` | Stricter: it always wins the race. |
+
+Five more call the script, and pass without it, which shows little: `one_keeper_takes_over_at_a_key_replacement`, `one_keeper_writes_the_network_file`, `auditor_skips_its_first_epochs`,
+`withdrawal_paid_by_hand_is_paid_again` and `payout_run_again_pays_earnings_twice`. Their copies pass with the command.
+
+### Six more that failed
+
+| case | cause | one more run |
+| --- | --- | --- |
+| `archive_lacks_what_its_examples_import` | The release script had come to give `go build` a folder, which the case's stand-in cannot write. It names the file again. | passed |
+| `certificate_from_a_fast_clock` | It needs OpenSSL 3.4 or later. | passed with one |
+| `undecided_alert_has_no_time` | It wants five claims undecided with 60% of the weight voting. Each still draws 86 slots 5.7% of the time, so one run in four fails. | passed, twice |
+| `release_archive_lacks_what_it_refers_to` | Five builds with a cold cache, in 110 s, at a load of 180. | @R1@ |
+| `claim_not_repeated_after_funds_return` | The claim was repeated, but had 3 s to be opened, at a load of 90. | @R2@ |
+| `restarted_keeper_calls_needless_second_committees` | Its set-up gave up waiting for votes, at a load of 500. | @R3@ |
+
+Two that passed can also fail by chance. `refused_debit_is_carried_out_later` holds back one retry where a hedge may send two, and the runner of `hung_relay_costs_a_quarter` may not write a file that it reads.
+
+### Two faults behind outdated cases
+
+Both had been filed as outdated, and were. But a case that stops early shows nothing, and one pass of a copy shows little.
+
+- `stalled_forget_unlists_a_sound_backup` ran out of time before it reached its outdated step. [A call never ended](one-scheduler.md#a-call-that-never-ended) on a path that stalls each request.
+- The copy of `hooks_cost_pay_in_outages` failed in 4 of 16 runs. [A flicker of 4 ms ended a row of outages](bugs/103s-outages-in-a-row.md#it-came-back-by-a-flicker), and hosts with hooks lost 30% of their pay. With the fix it passed 8 of 8.
+
+An earlier run, at c70ebc0b, had found that a host's paths could all end in one site (`TestWithNoStatedSitesPathsEndInAddressesThatSortFarApart`).
+
+## What became of the 52 known issues of version 6
+
+The same model read each test that is gone against what took its place. Ten remained under their names, and 42 had gone.
+
+| how many | which | verdict |
+| --- | --- | --- |
+| 24 | Deals, refills, backups' feeders, orders' IDs, the client, the explorer and the rest | Fixed. Each successor plays the fault, and wants the right behaviour. Keepers change only under rules 7, and a lone feeder counts only if the operator says so. |
+| 12 | Raft's | Fixed by signed votes, five of them only among six keepers. The frozen code keeps them until rules 7 are activated, as the known issues say. |
+| 2 | A second key after an outage, and a flood under a pool | Agreed: no fix is possible. Each has the record of an honest history, so [every cure cuts honest pay](what-a-cheat-still-gains.md). Tests bound both gains. |
+| 1 | A stranger's refusal voids no earlier try | Agreed: the test wanted [a worse bug](roles.md#a-known-issue-that-we-turned-round). |
+| 2 | A copy of the last seconds founds a network, and paths end in one site | Fixed where there is a receipt, or a stated site. Agreed that without one no program can tell. |
+| 1 | A bug that all engines share passes padding | **Not agreed.** The old test still fails, with 3 doubled claims paid, and a fix exists at [nine times the cost](bonded-by-votes.md#a-bug-that-all-engines-share). `TestKnownIssueASharedEngineBugPassesPadding` is back. Its other half, the cartel's share of the weight, now holds. |
+
+## The last changes to tests
+
+It read these too, and ran none of them.
+
+| change | verdict |
+| --- | --- |
+| `TestOneFaultyBuildBreaksNoPromiseAndNoPayout` plays a fault again if it did not strike | As strict. Every play gets the whole judge and the check of accusations, so a later one hides no failure, and one must still strike. Only the check of its own set-up has three tries, in four of its runs. |
+| `lifeOf`, in the tests of an incident's losses, leaves out epochs before the usual five | As strict. `Incident` reads just those. The older tests begin at epoch 3, so they get the same input. |
+| `TestTheFirstKeepersOldDiskThatRanAloneStopsOnceItIsReached` takes a halt on two histories too | As strict. Either halt must be followed by a refused start and the refill. |
+| A mock of early news that delays fewer bulletins | Looser, and dropped. The longer delay had shown a real fault. |
+| A disproved keeper's accusations take one engine (53e333db) | Safe, by reading. Bonded samples, and any output that differs from the opened one, still take two. |
+
+## Earlier readings
+
+The rest of this page is as it was written at the time, oldest first. A name that is ~~struck through~~ is of a test that has since been renamed or deleted.
+Many of the tests that it calls looser have been [restored](bugs/108-loosened-tests.md).
 
 Each bug of 12f23fd came with cases: 154 scripts, outside this repository, that play it on the real programs. Seven fail every time at 9181ff8.
 Five take a step that a fix has changed, one cannot see a process end, and one shows a limit.
@@ -42,7 +134,7 @@ A model that wrote none of them read each change to an existing test or rig from
 | Four tests call `Answer` and not `Status` | As strict. It asks again only if no status came, and the first that comes is judged. |
 | `limitedByFunds` | As strict: the same steps and checks, moved. |
 | Tests of owners' repeats, runners' latency, split amounts, late ballots and credits | Cases were only added. |
-| The fault check's judge counts each slot's first late vote as logged, with no keeper's word | It follows the changed rule, which `TestALateBallotIsExcusedAfterRefusalsHaveFilledTheRecord` pins. |
+| The fault check's judge counts each slot's first late vote as logged, with no keeper's word | It follows the changed rule, which ~~ALateBallotIsExcusedAfterRefusalsHaveFilledTheRecord~~ (today `TestALateBallotIsLoggedOnlyForANewValidVoteOnceRefusalsHaveFilledTheRecord`) pins. |
 | The soak reserves open files (075ebc8) | Schedules, seeds and bars are the same, but fewer starts overlap, so the load is lighter. With 20,000 files, seeds 1 to 8 began three at once, and all eight were under way after 58 s. They took at most 6,526 files in samples 4 s apart. `--load` adds load. |
 
 In that soak, at a load of 260 to 590 on 32 cores, all eight kept every promise, and seven passed. Seed 7 failed: 187 honest claims missed the seal of epoch 1, and nobody was punished.
@@ -52,7 +144,7 @@ Later changes were each read by a model that did not write them. Only the first 
 
 | change | verdict |
 | --- | --- |
-| `TestKnownIssueOwnHigherClaimLandsLate` shares its body with a plain test | As strict. |
+| ~~KnownIssueOwnHigherClaimLandsLate~~ shares its body with a plain test | As strict. |
 | Expected failures became plain tests: an owner's fee during a recall, short calls, a starved keeper's claim | As strict, or stricter. |
 | The upgrade tests run four networks for each core, and not all 50 at once | As strict: the same cases, checks and waits. |
 | `TestCloseEndsTheComparisonOfAnAbandonedCall` leaves out the relay that the call itself went to | Slightly looser: one case may count two rivals, not three. |
@@ -67,13 +159,13 @@ its checks are exact. One loss was found: the model of recalls had also been the
 
 | gone | in its place |
 | --- | --- |
-| Tests that an old epoch goes on under today's rules: `TestAnOldLogCanBeUpgradedAtAnyEntry`, `TestAnUpgradeFromRules3ChangesNothingForHosts` | `TestAnOldLogCanBeUpgradedAtAnyEntryThoughAKeeperLies` |
+| Tests that an old epoch goes on under today's rules: ~~AnOldLogCanBeUpgradedAtAnyEntry~~, ~~AnUpgradeFromRules3ChangesNothingForHosts~~ | `TestAnOldLogCanBeUpgradedAtAnyEntryThoughAKeeperLies` |
 | `TestAnOpenEpochFinishesAfterAnUpgrade` wanted a claim to be opened and paid after the upgrade | If the epoch had a seed, it wants opened claims paid in full, and the rest left as they were. Back pay is checked in balances and statements, and not in the payout. |
-| `TestHostsThatAreUpgradedTooLateToOpenLoseNoFunds`, for two releases | `TestHostsThatStayAwayFromAnUpgradeLoseNoFunds`, for four |
+| ~~HostsThatAreUpgradedTooLateToOpenLoseNoFunds~~, for two releases | `TestHostsThatStayAwayFromAnUpgradeLoseNoFunds`, for four |
 | Tests of rules 3, and of the recall order, on the live ledger | Their logs, in `internal/ledger/testdata/rules4` |
 | The operator's model of recalls, with its tests of races | `TestAnUpgradeGivesTheEarningsThatRules4WouldHaveKept`, and those of `internal/ledger/recall`. Nothing is left to race with. |
-| `TestKnownIssueLostPayoutLacksAnOldFee` and two more tests of making good, which needed a recall order | Nothing is made good by hand any more. |
-| `TestAWrongSampleOfAModuleBurnsNothingInAnEpochThatWasUpgraded` | `TestAWrongSampleOfAModuleIsNoCheatIfRules3MayHaveComputedIt` |
+| ~~KnownIssueLostPayoutLacksAnOldFee~~ and two more tests of making good, which needed a recall order | Nothing is made good by hand any more. |
+| ~~AWrongSampleOfAModuleBurnsNothingInAnEpochThatWasUpgraded~~ | `TestAWrongSampleOfAModuleIsNoCheatIfRules3MayHaveComputedIt` |
 
 ## The host's runner and its twin
 
@@ -85,7 +177,7 @@ the old one and the test of the false alarm give a host the same evidence. No pa
 | `TestARunnerThatMakesUpFailedUnitsIsBlamedInPlaceOfTheModule` gets its zeros from the plan's puzzle | It wrote them into an answer that the host had taken, which relied on requests of one unit and a shared buffer. The share of zeros and the checks are the same. |
 | `TestWorkFillsEveryCoreAndADevice` counts the units of all 8 s | It read the last step's pace, which a runner no longer has. The bound of 90% is the same. |
 | `TestARunnerSpendsItsTimeOnWorkWhateverItsLatencyDoes` and `TestManyCopiesOfARunnerWorkAndAreNotLate` tell the work how long its phase is | Requests are sized by that. No bound is lower, and most are higher. |
-| `TestHostNoticesItsKeyRunningElsewhereAndStillOpens` and `TestAKeyThatRunsTwiceAlerts` start the twin in epoch 2. `TestAClaimBeyondTheSavedOutputsIsATwin` became `TestARestartedHostSeesATwinByTheNextEpoch`. | Looser by one epoch. In its first, a host sees the same in these as in the false alarm of [bug 77](bugs/77-a-hosts-past.md), so no host could pass both. |
+| `TestHostNoticesItsKeyRunningElsewhereAndStillOpens` and `TestAKeyThatRunsTwiceAlerts` start the twin in epoch 2. ~~AClaimBeyondTheSavedOutputsIsATwin~~ became `TestARestartedHostSeesATwinByTheNextEpoch`. | Looser by one epoch. In its first, a host sees the same in these as in the false alarm of [bug 77](bugs/77-a-hosts-past.md), so no host could pass both. |
 ## Tests changed for signed batches and stripes
 
 A model that wrote none of these read them. All are as strict, with two exceptions. The abandoned honest claim
@@ -96,8 +188,8 @@ late now looks for a refused vote, since such a vote is paid. The simulation kee
 | --- | --- |
 | `TestAClaimThatKeepersCannotDecideIsGivenUpAndHoldsUpNoOther` | If two of three keepers have no result, the honest claim is now abandoned, where one keeper upheld it. Two cases that must be upheld were added: one of three, and three of five. |
 | `wantNoSampleTwice` | The stripe of a keeper that has failed may be run twice, and nothing else. |
-| `TestAClaimWithNoWorkCostsThreeSamplesOfTwoKeepers` | Stricter: exactly two. |
-| `TestTheCommandsOfAnOlderBatchAreRefused` | Replaced by `TestOneFaultyKeepersVersionOrStampHaltsNobody`: the batch is skipped. |
+| ~~AClaimWithNoWorkCostsThreeSamplesOfTwoKeepers~~ (today `TestAClaimWithNoWorkCostsTwoKeepersOneSampleEach`) | Stricter: exactly two. |
+| ~~TheCommandsOfAnOlderBatchAreRefused~~ | Replaced by `TestOneFaultyKeepersVersionOrStampHaltsNobody`: the batch is skipped. |
 | Tests in which one keeper covered samples or gave a claim up | Two do. Each keeper's words have an entry of their own. |
 | The audit's forgeries | The forger signs each batch again, and its ledger applies forged commands. The same discrepancies must be named. |
 | The alerts' faulty log | It signs a batch again after damaging it, or the batch would only be skipped. |
@@ -128,10 +220,10 @@ before a lost credit, and of a second refounding's back pay. A lost payout is st
 
 | was | is |
 | --- | --- |
-| `TestKnownIssueLostAdoptionNeedsTheFirstKey` | `TestASuccessorHasTheOpenEpochsAdoptionAndRefundsItsClaims`, and the adoptions of `TestEachHostIsPaidOnceAtWhateverStepThreeDisksAreLost`. A confirmed adoption is never lost, so no later key has to consent. |
-| `TestKnownIssueLostPayoutLacksAnOldFee` | `TestASurvivorOfAnEarlierReleaseBringsItsPayoutAndAdoption`, on what release 3 stored. With neither a listed backup nor a survivor, that payout is still refused. |
+| ~~KnownIssueLostAdoptionNeedsTheFirstKey~~ | `TestASuccessorHasTheOpenEpochsAdoptionAndRefundsItsClaims`, and the adoptions of `TestEachHostIsPaidOnceAtWhateverStepThreeDisksAreLost`. A confirmed adoption is never lost, so no later key has to consent. |
+| ~~KnownIssueLostPayoutLacksAnOldFee~~ | `TestASurvivorOfAnEarlierReleaseBringsItsPayoutAndAdoption`, on what release 3 stored. With neither a listed backup nor a survivor, that payout is still refused. |
 | Two tests of `--offender`, and three of the lists of back pay | Deleted with those features. `TestAReleasedBackupFoundsANetwork` still checks the back pay. |
-| `TestOnlyABackupOfRules1HasItsFeeRaised`, and the case of version 1 in `TestASuccessorKeepsTheUnitsOfItsWeights` | `TestAnOldBackupKeepsTheUnitsOfItsWeightsAndOnlyRules1HaveTheirFeeRaised`, on all four releases' backups. |
+| ~~OnlyABackupOfRules1HasItsFeeRaised~~, and the case of version 1 in `TestASuccessorKeepsTheUnitsOfItsWeights` | `TestAnOldBackupKeepsTheUnitsOfItsWeightsAndOnlyRules1HaveTheirFeeRaised`, on all four releases' backups. |
 | `TestANetworkThatLacksADebitTakesJustTheRowsOfItsReceipt` | The same, with the new words of advice. |
 | The deployment page lost every keeper after a single copy | It loses three, with a backup that is streamed, and repeats its payout afterwards. |
 
@@ -144,7 +236,7 @@ A model that wrote none of the code compared the tests of the ledger, the core a
 | Gaps in the stamps, excusing by an outage, and the restart after a quarter of the work | The rules no longer have them. `TestHostsGetBackTheTimeInWhichAKeeperDidNotServe` has the same faults, and wants the time back. |
 | Late votes in a backlog | Stricter: they need no keeper's word. A slot may now guess late and then send the right tag, and is paid, as it has made the check. |
 | The seal after an outage of 10 s waits 10 s, not 15 | Looser by design: an outage adds at most twice its length. |
-| `TestDistantKeepersLeaveNoOutageInTheRecord` | Slightly looser: a slow log may put the seal off once. |
+| ~~DistantKeepersLeaveNoOutageInTheRecord~~ | Slightly looser: a slow log may put the seal off once. |
 | Slow keepers cost no host anything, and half the weight gains no time by opening slowly | No test of the ledger had taken their place. Both are back, in `overload_test.go`. |
 
 The same reader found two more changes as strict. The log's tests of damage now pass over the padding around a mark, which holds nothing.
@@ -159,11 +251,11 @@ flipped bits were narrowed after a schedule had failed. That is sound: the fault
 | --- | --- |
 | Six of the replica's tests that compacted one keeper's log | Every running keeper compacts, as real ones do, since a snapshot now needs a second signature. Their checks are the same. |
 | The replica's tests that change the members | They also give the machines that roster. |
-| `TestALeaderThatCannotCommitLeavesAGapInTheStamps` | Replaced by `TestALeaderThatCannotCommitSaysSoAndStampsProposalsAsTheyCome`: each stamp is within 5 ms of its proposal. |
+| ~~ALeaderThatCannotCommitLeavesAGapInTheStamps~~ | Replaced by `TestALeaderThatCannotCommitSaysSoAndStampsProposalsAsTheyCome`: each stamp is within 5 ms of its proposal. |
 | `TestStampsNeverGoBackAcrossLeadersAndRestarts` | It wants no invented 10 s. |
 | `TestPostsDoNotHideAHangOfAllKeepers` | It still wants every keeper to say so, but no gap. |
-| `TestKeepersThatFallEverFurtherBehindLeaveGaps` | Removed with the gaps. Heartbeats now show that time. |
-| `TestTimeInWhichNoProofCanBeStoredIsAnOutageThatOrdersStillPass` | Replaced by `TestKeepersThatCanStoreNoProofSaySoAndOrdersStillPass`: entries flow, where it wanted gaps. |
+| ~~KeepersThatFallEverFurtherBehindLeaveGaps~~ | Removed with the gaps. Heartbeats now show that time. |
+| ~~TimeInWhichNoProofCanBeStoredIsAnOutageThatOrdersStillPass~~ | Replaced by `TestKeepersThatCanStoreNoProofSaySoAndOrdersStillPass`: entries flow, where it wanted gaps. |
 | The simulation's flipped bits | A new fault, so each seed draws another schedule. It first struck any keeper. In schedule 793 a flipped clock reading and another keeper's wrong clock were two of three, and moved record time by 2 s. Both faults now strike the same keeper, if there are fewer than five. |
 
 ## The explorer's page for an outage is gone
@@ -183,12 +275,12 @@ read the changes to the twin, `explain`, the explorer and the rigs. They state t
 
 | was | is |
 | --- | --- |
-| The ledger's, core's and intake's tests of backlogs and congestion, and `KnownIssueOneSlowDiskHoldsAnEpoch` | `OneKeeperNeitherStretchesNorShortensAWindow`, `NoWindowClosesAheadOfAPostThatCameInTime`, `OverloadProlongsAnEpochOnlySoFar`, and `late_test.go`. Late openings alone no longer put off abandonment. |
-| `KnownIssueSlowCommitsEndNoEpoch`, and two tests of the leader's gaps | `SlowCommitsDelayTheSealOnceAndAreNoOutage`, `AnEpochEndsHoweverOftenTheRecordStalls`, `heartbeat_test.go` |
+| The ledger's, core's and intake's tests of backlogs and congestion, and ~~KnownIssueOneSlowDiskHoldsAnEpoch~~ | ~~OneKeeperNeitherStretchesNorShortensAWindow~~ (today `TestOneFaultyKeeperNeitherStretchesNorShortensAWindow`), `NoWindowClosesAheadOfAPostThatCameInTime`, `OverloadProlongsAnEpochOnlySoFar`, and `late_test.go`. Late openings alone no longer put off abandonment. |
+| ~~KnownIssueSlowCommitsEndNoEpoch~~, and two tests of the leader's gaps | `SlowCommitsDelayTheSealOnceAndAreNoOutage`, `AnEpochEndsHoweverOftenTheRecordStalls`, `heartbeat_test.go` |
 | A quarter of lost work restarts it; the seal comes a quarter after an outage; an outage excuses duties | They state the new rules. The host's test of a restart has an outage of 70 s, not 30. The tournament's outages last a quarter of a phase, which 5 s used to add. |
 | The simulation's check that an outage leaves a gap, and two planted bugs about gaps | The checkers replay heartbeats. Two new bugs are planted. 8% of the schedules that were storms are now chronic faults. |
 | Second slots are owed after acceptance; silence settles at the deadline; a late vote costs pay (ledger, twin, tournament, explain, explorer, one audit forgery) | They state the new rules. |
-| `AnEpochThatWaitsForHostsAfterALongOutageIsNotOverdue` | Reversed: such an epoch must alert. |
+| ~~AnEpochThatWaitsForHostsAfterALongOutageIsNotOverdue~~ | Reversed: such an epoch must alert. |
 | The gray test wants excused duties as the sign of an outage | It wants `outage_s`. |
 | Rigs that move keepers' clocks waited for an entry after each step | They wait until each keeper has seen the step. |
 
@@ -202,18 +294,18 @@ A model that wrote none of [the hedge](hedge.md) read these. Those that count po
 
 | test | change |
 | --- | --- |
-| `TestNothingIsSentTwiceToKeepersThatAreSlowButAlive` | Now `TestOnlyTheFirstCallIsHedgedWhenAllKeepersAreSlow`: ten calls may take 12 posts, not 10. The new `TestPostsThatQueueInALargeNetworkAreSentOnce` wants one post and no dial with 16,000 hosts. |
+| ~~NothingIsSentTwiceToKeepersThatAreSlowButAlive~~ | Now `TestOnlyTheFirstCallIsHedgedWhenAllKeepersAreSlow`: ten calls may take 12 posts, not 10. The new `TestPostsThatQueueInALargeNetworkAreSentOnce` wants one post and no dial with 16,000 hosts. |
 | `TestOverloadOfEveryRelayCostsOnlyTime` | Five calls may take 6 posts, not 5. |
 | `TestKeepersThatAreAllSlowAreRacedOnceInEachSpell` | Its two dials a spell carry the claim, not a probe. |
 | `TestStarvedKeeperHoldsNoClaim` | With two starved keepers, the second gets the claim too. |
-| `TestCallStaysThroughAShortElection` | Now `TestCallInALargeNetworkStaysThroughAShortElection`: the same check, with 4,000 hosts. |
-| `TestStarvedKeeperIsLeftThoughItHasAnsweredTheCall` | Now `...BeforeItHasAnsweredTheCall`: the first call moves too. |
+| ~~CallStaysThroughAShortElection~~ | Now `TestCallInALargeNetworkStaysThroughAShortElection`: the same check, with 4,000 hosts. |
+| ~~StarvedKeeperIsLeftThoughItHasAnsweredTheCall~~ | Now `...BeforeItHasAnsweredTheCall`: the first call moves too. |
 | `TestStarvedKeeperIsLeftAfterALatePoll` | It stays at 200 ms and leaves at 300 ms, not at 300 and 800. |
-| `TestShortCallsStayWithAKeeperThatAnswersSome` | Now `TestShortCallsLeaveAKeeperThatAnswersOnlySome`: all 40 calls must succeed, in 41 posts. Before, 32 failed. |
-| `TestShortDeadlinesCostNoDialWhileAKeeperAnswersProbes` | Now `...CostOneDial...`: the client must leave within ten calls. Before, all 200 failed. |
+| ~~ShortCallsStayWithAKeeperThatAnswersSome~~ | Now `TestShortCallsLeaveAKeeperThatAnswersOnlySome`: all 40 calls must succeed, in 41 posts. Before, 32 failed. |
+| ~~ShortDeadlinesCostNoDialWhileAKeeperAnswersProbes~~ | Now `...CostOneDial...`: the client must leave within ten calls. Before, all 200 failed. |
 | `TestBrokenConnectionIsDialledAgainBeforeAnyOtherKeeper` | The same check. The answer takes 125 ms, not 1 s, which is now late. |
 | `TestSlowLinkThatCarriesBytesIsNotLeft` | Without frames, the claim that waits 20 s behind the export is hedged, at one dial. The export still stays. |
-| `TestKnownIssueStarvedKeeperHoldsAChallenge` | Now `TestStarvedKeeperHoldsNoChallengePastTheSeal`, unchanged. |
+| ~~KnownIssueStarvedKeeperHoldsAChallenge~~ | Now `TestStarvedKeeperHoldsNoChallengePastTheSeal`, unchanged. |
 
 ## Tests changed for what a hedge may go by
 
@@ -221,9 +313,9 @@ A model that wrote none of [the hedge](hedge.md) read these. Those that count po
 
 | test | change |
 | --- | --- |
-| `TestOnlyACrowdWaitsLongerAfterASlowAnswerOrAMove`, `TestACrowdHoldsNoSecondWatch` | Deleted with the rules that they stated. `TestALargeNetworkLeavesAHungRelayWithinASecond` and `TestACrowdGetsPastALostSiteSoonAfterAnElection` want the opposite. |
-| `TestASecondWatchBringsTheChallengeThatAHungRelayHolds` | Deleted with the timed second poll. `client/standby_test.go` tests what replaces that. |
-| `TestAClientThatRunsLateProbesBeforeItHedges` | It has 40,000 hosts, not 16,000, which gives the same 2 s of silence. |
+| ~~OnlyACrowdWaitsLongerAfterASlowAnswerOrAMove~~, ~~ACrowdHoldsNoSecondWatch~~ | Deleted with the rules that they stated. `TestALargeNetworkLeavesAHungRelayWithinASecond` and `TestACrowdGetsPastALostSiteSoonAfterAnElection` want the opposite. |
+| ~~ASecondWatchBringsTheChallengeThatAHungRelayHolds~~ | Deleted with the timed second poll. `client/standby_test.go` tests what replaces that. |
+| ~~AClientThatRunsLateProbesBeforeItHedges~~ | It has 40,000 hosts, not 16,000, which gives the same 2 s of silence. |
 | `TestARemovedKeeperIsNotBelieved` | Its last case has a delay of 125 ms, not 100: still half of the wait. |
 | The mock servers of `client` | One that is paused or slow now holds a ping too, and a ping during a call counts as a probe. |
 
@@ -299,14 +391,14 @@ A model that did not write them read these. It found the first and third as stri
 | `TestNoLieOfARelayCostsAHostAnything` | Under the race detector on a full machine, hedges took two hosts away before their relays had lied, which the test counts as a failure. A host now cannot reach the other relay until its own has lied. |
 | `TestAKeyThatRunsTwiceAlerts` | It now plays a second epoch, in which the keeper rightly alerts on absent hosts. It names those two alerts too. |
 | `TestAPublicFileHasItsModeBeforeItIsSynced` | It traces `fchmod`, as the mode is now set on the open file. |
-| `TestALogThatIsSlowFromTheStartRestartsWorkAtMostOnce` | With commits of 12 s, epoch 1 may start again once, by the rule for an outage that hides the challenge. That is looser than this test's first form. |
+| ~~ALogThatIsSlowFromTheStartRestartsWorkAtMostOnce~~ | With commits of 12 s, epoch 1 may start again once, by the rule for an outage that hides the challenge. That is looser than this test's first form. |
 
 ## Tests changed for overtime and dust
 
 | test | change |
 | --- | --- |
 | The simulation's check that a keeper vouches for no time without a leader | In schedule 144, after all clocks had jumped an hour, a new leader's time was 650 ms behind a follower's guess, and the check allowed 500. The keeper had served in the time that it named. The moment without a leader now steps back with record time. The limit and the seed are unchanged. |
-| `TestALogThatIsSlowFromTheStartRestartsWorkAtMostOnce` | Now `...RestartsNoWork`: strict again. |
+| ~~ALogThatIsSlowFromTheStartRestartsWorkAtMostOnce~~ | Now `...RestartsNoWork`: strict again. |
 | The vector "a heartbeat of no time" | It now counts, as a keeper's word that it did not serve. |
 | The checker of overtime, and the fee in the ledger's property test | They follow the new rules: up to 2 s come off a late stamp, and a stake follows the pace. |
 
@@ -323,7 +415,7 @@ A model that did not write them read these. It found the first and third as stri
 | --- | --- |
 | `TestServersWithNoRoomForHostsAlertButNotForAStranger` | The relays of the tests in `deploy` have a limit of 4 GiB, not 1, since it covers the heap of all tests in the process. [The stall](bugs/58-leads.md#a-stall-in-a-test-of-version-5) was mended in the server first, and the unchanged test passed. |
 | `TestASavedProofSurvivesAPowerCutAtAnyMoment` | Its victim steps a round's gap ahead, not 2 ms, so that its write still begins before the cut. |
-| `TestWithSlackCommandsWaitForOthersButOnlyAfterAnEarlierBatch` | Its rule is gone. `TestPostsWaitForOthersOnlyAfterARoundOfSeveral` holds the new one. |
+| ~~WithSlackCommandsWaitForOthersButOnlyAfterAnEarlierBatch~~ | Its rule is gone. `TestPostsWaitForOthersOnlyAfterARoundOfSeveral` holds the new one. |
 
 ## A second reading of the changes since 53d22ca
 
@@ -335,8 +427,8 @@ A model that wrote none of them read every changed or deleted line of a test, ch
 | --- | --- | --- |
 | The checker of overtime | For a claim that a later outage followed, it took any time within 2 s. | It recounts `seal_at` from the heartbeats, and wants one time. `TestAClaimBetweenTwoOutagesCountsAtOneTime` fails on the loose form. In 500 schedules the recount gave the record's `seal_at` in all 734 epochs that it was sure of. It was unsure of 107, whose work began late or again. A range of at most 2 s stays for such epochs. |
 | The two planted bugs of P5, and their controls | No bug was planted beside the hosts that all other runs have. | Both are also played with real hosts, and so are the controls. P5 catches both, by a receipt that names the wrong entry. |
-| `TestALowerMinimumScoreLetsDustOverrunThePeriod` | Its successors play the advised settings. It also held that at the default minimum, dust that opens at the midpoint costs honest hosts exactly nothing, and late dust makes no epoch late. | `TestWithTheDefaultSettingsDustMakesNoEpochLateAndCostsNobody` has those two checks again. |
-| `TestASecondWatchBringsTheChallengeThatAHungRelayHolds` | Its successor had no news that comes several polls late. | `TestARelayThatHoldsOnlyTheNewsDelaysItByNothing` plays such waits, and allows no delay. |
+| ~~ALowerMinimumScoreLetsDustOverrunThePeriod~~ | Its successors play the advised settings. It also held that at the default minimum, dust that opens at the midpoint costs honest hosts exactly nothing, and late dust makes no epoch late. | `TestWithTheDefaultSettingsDustMakesNoEpochLateAndCostsNobody` has those two checks again. |
+| ~~ASecondWatchBringsTheChallengeThatAHungRelayHolds~~ | Its successor had no news that comes several polls late. | ~~ARelayThatHoldsOnlyTheNewsDelaysItByNothing~~ plays such waits, and allows no delay. |
 
 **Looser, and left so.**
 
@@ -390,7 +482,7 @@ Bad days 5 to 18 were also played once each. All kept every promise, and 12 and 
 | test | change |
 | --- | --- |
 | The tests in `onefaulty_censor_test.go`, and `TestFollowersAreNotReadyUnderALeaderThatCommitsNothing` | Their faults now also lose the victims' [pleas](censored-posts.md). With those, the posts got through, or the leader was deposed, before the state that each test examines. Limits and assertions are the same, and `TestNoFollowerComplainsOfALeaderThatIsOnlySlow` also forbids a plea. |
-| `TestKnownIssueCensorHoldsALatePost` | Now `TestOneFaultyLeaderCannotHoldALatePostOfTwoFollowers`, with the same fault and limit. |
+| ~~KnownIssueCensorHoldsALatePost~~ | Now `TestOneFaultyLeaderCannotHoldALatePostOfTwoFollowers`, with the same fault and limit. |
 | `TestOneFaultyKeepersFlippedBitsHaltNobodyAndForkNothing` | It wants 17 sorts of message. |
 
 A model that did not write these changes read them, and those that answered the two objections above. It also played the old faults once, with pleas let through.
@@ -510,7 +602,7 @@ The limit stays. A host whose briefs are all damaged then backed off faster, unt
 
 ## A limited key's orders
 
-`TestKnownIssueUnboundedOrders` wanted fewer than 2,000 of a key's orders stored. [The quota](quota.md) must let a large market give 100,000, so that number could not stay. `TestAKeyCannotSwellTheRecord` first uses up most of the quota with large orders. It then wants the exact number of entries, for a grant and for the payments key, in that epoch and the next.
+~~KnownIssueUnboundedOrders~~ wanted fewer than 2,000 of a key's orders stored. [The quota](quota.md) must let a large market give 100,000, so that number could not stay. `TestAKeyCannotSwellTheRecord` first uses up most of the quota with large orders. It then wants the exact number of entries, for a grant and for the payments key, in that epoch and the next.
 
 ## Second committees in the simulation
 
@@ -519,9 +611,9 @@ Those 180 are played and judged as before. The demand has moved to `TestSlowKeep
 
 ## A third path
 
-- `TestKnownIssueBothPathsLost` is now `TestTwoRelaysThatFreezeBeforeTheClosingPostCostNoPay`, with the same faults.
-- `TestARelayThatHangsHoldsNoUrgentCallBack` and `TestARelayThatHoldsOnlyTheNewsDelaysItByNothing` wanted exactly two dials. They want exactly three where a host has [three paths](spare-copies.md), and still no delay.
-- `TestAStandbyThatFailsIsReplaced` has 12,000 hosts as well as 25. With two standbys it passes without any replacement.
+- ~~KnownIssueBothPathsLost~~ is now `TestTwoRelaysThatFreezeBeforeTheClosingPostCostNoPay`, with the same faults.
+- ~~ARelayThatHangsHoldsNoUrgentCallBack~~ (today `TestARelayThatHangsHoldsNoClosingClaimBack`) and ~~ARelayThatHoldsOnlyTheNewsDelaysItByNothing~~ wanted exactly two dials. They want exactly three where a host has [three paths](spare-copies.md), and still no delay.
+- ~~AStandbyThatFailsIsReplaced~~ (today `TestASecondPathThatFailsIsReplaced`) has 12,000 hosts as well as 25. With two standbys it passes without any replacement.
 
 ## A second reading of the changes since 5dc889c4
 
@@ -531,7 +623,7 @@ A model that wrote none of them read every changed or deleted line of a test, ri
 
 | test | what was lost | now |
 | --- | --- | --- |
-| `TestAStandbyThatFailsIsReplaced` | Its network of 25 hosts. | It plays both sizes. |
+| ~~AStandbyThatFailsIsReplaced~~ (today `TestASecondPathThatFailsIsReplaced`) | Its network of 25 hosts. | It plays both sizes. |
 | `TestTheHeapWantsHugePagesAndTakesNoMemoryForThat` | It wanted exactly 512 MiB, and then at least that. So the cap at half of the memory limit had no test. | It wants 512 to 768 MiB. That cannot be exact, since Go asks for some itself. |
 | `TestAFollowersSlowCopiesDoNotHoldUpTheLog`, for the case `slow_follower_stalls_the_log` | Its limit is stricter: 0.5 s for the longest wait, against 0.75 s for the median. But it delays only copies, and ends as the delay reaches 1.5 s. | `TestLastingSlowPathsBetweenFollowersDoNotHoldUpTheLog` has the case's fault, both ways and for 35 s, with the stricter limit. Both fail if followers wait ten times as long for a copy. Neither has the case's two epochs that must settle. |
 | `TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog`, for `deaf_follower_pins_the_log` | It asked what the leader would discard, and discarded nothing. | It also compacts, and wants no earlier entry left. It fails if the leader heeds a deaf follower. It measures no files. |
@@ -555,7 +647,7 @@ A model that wrote none of them read every changed or deleted line of a test, ri
 - The test of an opening that waits for thin links has two keepers' word, as the fix below needs.
 - Of earlier changes: scenarios with no pool or class give hosts the `--max-loss` of 14b21ea. The limit of 40,000 events a second only adds a way to fail.
 
-`TestKnownIssueSomeBadDaysCostPay` is new. It fails on a broken promise, but only logs the pay that is lost.
+~~KnownIssueSomeBadDaysCostPay~~ is new. It fails on a broken promise, but only logs the pay that is lost.
 
 **The product.** The same reader found one bug, in [the cure for thin links](thin-links.md), and no test had it. One keeper's word that a message was still arriving kept the links thin, and that excused its silence.
 After a hiccup of 280 ms at the others, a proof was still unsaved 25 s later, with three keepers or five. Since 2347948e it takes 0.6 s, which is about twice the hiccup.
@@ -579,8 +671,8 @@ A model that wrote none of them read each change to an existing test, rig or che
 
 | test | how |
 | --- | --- |
-| `TestOneFaultyNewcomerForksNoKeeperThatIsCutOffWithIt` | **It passed, and is now a known issue.** [The fix of a stall](bugs/90b-a-missed-removal.md) brought this fork in. The stall took only ordinary faults, and the fork takes a faulty successor and a cut. A fix for both is left to try. |
-| `TestAColdStartCostsOnlyTheTimeToConnect` | It is new, and looser than the test that it stands for. Its limit was chosen after the loss was seen. |
+| ~~OneFaultyNewcomerForksNoKeeperThatIsCutOffWithIt~~ | **It passed, and is now a known issue.** [The fix of a stall](bugs/90b-a-missed-removal.md) brought this fork in. The stall took only ordinary faults, and the fork takes a faulty successor and a cut. A fix for both is left to try. |
+| ~~AColdStartCostsOnlyTheTimeToConnect~~ | It is new, and looser than the test that it stands for. Its limit was chosen after the loss was seen. |
 | That doubling, at 49.9% | **The old check fails,** at 57.1% of the weight against 54.1%, and became a known issue. [Another bound](bugs/108-loosened-tests.md#two-more-from-this-round) came later. |
 | The ledger's other tests | Most run only under rules 6. Four of five simulated schedules start under rules 5. |
 | `TestAnInstructionIsNotReplayedOnAnAccountThatIsOpenedAgain` | It replays no address, since under rules 6 an address keeps its account open. |
@@ -602,7 +694,7 @@ A model that wrote none of them read each change to an existing test, rig or che
 - The model of grants keeps spending after a revocation. The twin and the judge follow the new rule for a held ballot's copy.
 - The explorer's test waits for the verdicts before it takes the quorum away. One test of backups creates them first, and keeps its faults.
 - The feed's random orders set `skip_short`, since one is otherwise refused as doubtful. The PostgreSQL test has a harder encoding in place of UTF-8. Both keep their sums.
-- `TestKnownIssueFrozenServersInARow` must now pass. `TestKnownIssueCrowdsHaveTwoPaths` became `TestKnownIssueAllPathsCanEndInOneSite`, which still has 100,000 hosts.
+- ~~KnownIssueFrozenServersInARow~~ (today `TestAPostGetsPastFrozenServersInARow`) must now pass. ~~KnownIssueCrowdsHaveTwoPaths~~ became ~~KnownIssueAllPathsCanEndInOneSite~~, which still has 100,000 hosts.
 
 **Cases whose set-up a fix has changed.** The reader ran a copy of the first three on real processes, with only that step changed.
 
@@ -623,15 +715,15 @@ A model that wrote none of them read each change to an existing test, checker, r
 | --- | --- | --- |
 | The two further tests of a leader that feigns a slow link | Their text was the same, but the new relief ended the lead, so they passed with the end of excuses taken out. | They forbid the relief, and fail without that guard. |
 | `TestOneFaultyKeeperNeitherStretchesNorShortensAWindow` | Under rules 6 its 5 s depend only on the outage's end, so a shifted start would not show. | An outage in the last quarter must add exactly its 30 s too. |
-| `TestKnownIssueAllPathsCanEndInOneSite` | It became an ordinary test, but its names sort by site, which is what the fix goes by. With the two numbers swapped, 31% of hosts still have one site. | `TestKnownIssuePathsCanEndInOneSiteIfNamesDoNotSortBySite` |
-| `TestKnownIssueSomeRefusalsAreNotFinal` | Its successor overtakes only a dated instruction. An undated one still counts after its refusal. | `TestKnownIssueARefusedUndatedInstructionCountsLater` |
+| ~~KnownIssueAllPathsCanEndInOneSite~~ | It became an ordinary test, but its names sort by site, which is what the fix goes by. With the two numbers swapped, 31% of hosts still have one site. | ~~KnownIssuePathsCanEndInOneSiteIfNamesDoNotSortBySite~~ |
+| ~~KnownIssueSomeRefusalsAreNotFinal~~ | Its successor overtakes only a dated instruction. An undated one still counts after its refusal. | ~~KnownIssueARefusedUndatedInstructionCountsLater~~ (today `TestARefusedUndatedInstructionNeverCounts`) |
 
 **Looser, and left so.**
 
 | test | how |
 | --- | --- |
 | `TestOneFaultyKeepersRulingsStopAtItsRation` | The known issue wanted under 8 MiB logged, and this allows 66. After it failed, its batches also went from 7 MiB to 2, so that they start no election. Each new leader has a new ration to give, so it shows a bound only under one leader. |
-| The successors of `TestKnownIssueALimitedKeyStoresOrdersAndTakesIDs` | The old test still fails in both halves. The small quota and the spare ID are the command's, so a program of one's own gets neither by default. |
+| The successors of ~~KnownIssueALimitedKeyStoresOrdersAndTakesIDs~~ | The old test still fails in both halves. The small quota and the spare ID are the command's, so a program of one's own gets neither by default. |
 | `TestNoOtherKeyRunsAnOperatorsCommand` | It forgives a move of the times by exactly a late challenge or an outage, and then the revision too. No order sets either figure. |
 | `TestAKeeperThatKnowsNoneOfTheLivingMakesAMajorityWithThem` | It has the same fault, but the rig's usual wait in place of 5 s. |
 | `checkLuckyWeight` | It bounds the mean share, where the old check bounded the peak. That one stays a known issue. |
@@ -699,7 +791,7 @@ A model that wrote none of them read each change to an existing test, checker, r
 | `TestADebitByHandServesAWithdrawal`, `TestARefundOfTheLastCreditServesAWithdrawal` | Looser, as the rule has changed. | The amounts are the same, but a refund marked `deposit` no longer serves a withdrawal. A new test demands that. The case `withdrawal_paid_by_hand_is_paid_again` passes. |
 | `TestASubtotalIsDoubtedUnderAnyName` | Looser by one sheet. | `big-1` to `big-3` are read again, as at 42241152. Three more sheets are doubted, and the case `k01_subtotal_becomes_a_host` passes. |
 | `TestSchedulesStartOnlyWhenTheirConnectionsFit` | Stricter on files, and looser on load. | It has an outage now, but wants two schedules at once in place of four. A soak plays the same faults on a less busy machine. |
-| `TestKnownIssueABadDealerLeavesAnAbsentKeeperNoShare` | As strict under rules 6. | Its successors play the same dealer. Rules 5 keep the bug, and no test shows that now. |
+| ~~KnownIssueABadDealerLeavesAnAbsentKeeperNoShare~~ | As strict under rules 6. | Its successors play the same dealer. Rules 5 keep the bug, and no test shows that now. |
 
 **As strict, or stricter.**
 
@@ -739,54 +831,4 @@ The other changes only add tests. The reader found no fault in the product code 
 
 ## A second reading of the changes since 8d0a9013
 
-Models that wrote none of these found each at least as strict as before: `TestKeepersThatLeftLongAgoStopNoBareMajority`, the former known issues of elections and forwarders, the three tests of lost indexes in 811d2c34, `TestOnlyASoundDealerRefutesAComplaint`, the split of the test with half silent, and 0f8fd85d. 9311e54a has the same checks, but fewer networks at once no longer starve each other. [One change of a checker](bugs/103c-late-challenges.md#seed-56-again) was looser, and was not kept.
-
-## The finders' cases under version 7
-
-At de1a6872, 314 of 347 cases passed. Of the rest, 28 are no matter of the new record: 16 are outdated by version 7, eight were outdated before, and four showed real faults.
-One model sorted them at c70ebc0b, and ran each copy below there. It ran none against the release that had the bug, and nobody else has read them.
-
-At c70ebc0b, on a heavily loaded machine, 337 cases ran to their end as they are, and 314 passed on that first run. The 23 others are on this page, but for [`watch_says_one_history_without_comparing`](six-keepers.md).
-Five that need the payout script were left out. Five were stopped for lack of time: `deaf_follower`, `keeper_stays_out`, `lone_keeper_is_named`, `short_one_way_cuts` and `verify_calls_a_sound_bucket`.
-
-**Thirteen call the manual's payout script,** which `assay payouts run` has replaced. They read that script from the page, so we gave them a page whose `payout` runs the command, with a bank program around the case's own `send`. All then pass, ten with no other change.
-
-| case | a further change | the project's test |
-| --- | --- | --- |
-| `dated_payout_is_debited_and_never_sent` | None. Payouts no longer have names. | `TestDebitsEqualWhatIsSentOrReturnedWhateverTheBankAndTheRunsDo` has the bank that is down. |
-| `large_payout_stays_debited_and_unpaid` | None. | `TestATimersPayoutsSendOrReturnEveryDebit` has over 10,000 accounts, and a limit that cuts them. |
-| `next_payout_skips_one_that_was_debited` | None. | The same test's first run dies between its debit and the bank. |
-| `one_refused_address_stops_later_payments` | It waits for a new tag, since the record no longer shows the mended address. | The same test wants all but the refused account paid. |
-| `bounced_payment_is_never_paid_again` | None. It still credits the return by hand. | `TestAPayoutSaysWhatItsKeysLimitHoldsBack` names what lacks an address. `TestATimersPayoutsSendOrReturnEveryDebit` pays returns again. |
-| `payouts_due_says_that_nobody_is_due` | None. | `TestAPayoutSaysWhatItsKeysLimitHoldsBack` |
-| `repeated_withdrawal_is_served_twice` | None. | `TestARepeatedWithdrawalIsServedOnce` |
-| `closed_account_is_adopted` | None. | `TestAClosedAccountIsNotAdopted`, on the ledger alone |
-| `old_freeze_undoes_a_later_thaw` | None. | `TestNoFreezeThawOrForgottenBackupUndoesALaterOrder`, on the ledger alone |
-| `k30_limited_key_takes_the_payouts_id` | None, but `week-1` is no longer a payout's ID, so the case misses its trigger. | `TestAThiefBlocksNoCommandOfAnotherRole`, `TestAnIDThatALimitedKeyTookUnderRules6StopsNoPayout` |
-| `k15_two_lost_mounts_stop_payouts` | None. | `TestKeepersWithoutTheirMountConfirmWhatTwoOthersHaveSeen` |
-| `k15_two_dead_keepers_stop_payouts` | `CASE_UNTOUCHED=1`, as under version 6: the payout waits, and takes nothing. | `TestADebitThatTooFewKeepersCouldConfirmTakesNothing` |
-| `payout_backed_up_under_the_mount_point_is_paid_twice` | It lists its backup with `assay backups add`. It plays a race, so one pass shows little. | `TestAnOrderReachesAVolumeThatIsUnmountedDuringItsWrite` |
-
-Three more call the script and passed without it, which showed little: `one_keeper_takes_over_at_a_key_replacement`, `auditor_skips_its_first_epochs` and `one_keeper_writes_the_network_file`. At c70ebc0b the last stopped, since nothing asked its faulty keeper again. All three pass with the command.
-
-**Three meet another change of version 7.**
-
-| case | the change | the copy | the project's test |
-| --- | --- | --- | --- |
-| `undone_credit_still_holds_earnings` | It looks for a plain address in `assay payouts due`, which shows a tag. | With the tag, all 41,123 are due and nothing is held. | `TestUndoingACreditLeavesTheAccountAsItWas` |
-| `second_backup_takes_a_moved_backups_id` | Only an order lists a backup, and it needs two feeders. | With the order alone it stopped at a credit, since the case leaves the moved backup one feeder. With a fourth keeper, the debit waits while that backup is away. | `TestABackupInABucketIsNotKnownByItsURL` and `TestABackupThatIsDownCountsUntilTheOperatorForgetsIt`, which are [looser](testers-of-version-7.md#tests-that-changed) |
-| `ordinary_sheet_is_refused_as_a_split_number` | Such a sheet now needs a total. | None. | `TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal` |
-
-**Eight were outdated before,** and have their rows above. Since the host and the client have been rewritten, we made four of their copies again, and they pass: `old_grant_undoes_a_later_revocation`, `refounding_undoes_confirmed_orders`, `restart_in_an_outage_costs_pay` (99% of the twin's pay) and `hooks_cost_pay_in_outages` (97 to 99%, beside 97% without hooks).
-`refused_debit_is_carried_out_later` passed as it is, which it does by chance. We made no new copy of `entries_of_one_keeper_kill_all_others`, `stalled_forget_unlists_a_sound_backup` or `large_owner_cannot_prove_an_epoch`.
-
-**Four showed real faults.**
-
-| case | at c70ebc0b |
-| --- | --- |
-| `k17_site_lost_at_the_seal_costs_pay`, `k17_site_lost_in_a_crowd_costs_pay` | Fixed by that commit: with no stated sites, a host's paths all ended in one. The loss was about 3%, and is 0.01% or less. `TestWithNoStatedSitesPathsEndInAddressesThatSortFarApart` |
-| `k20_half_silent_makes_the_next_epoch_late` | Open, as under version 6: 15.3 s late. `TestKnownIssueHalfSilentMakesAnEpochLateOnTooFewCores` |
-| `deaf_follower_pins_the_log` | It [passes now](bugs/98x-an-order-needed-two-ways.md#later-the-case-passes). It was too slow on a busy machine, as under version 6. With more time than its 200 s it took 219, and the leader's log had 61 MiB beside a follower's 60. So nothing is pinned. `TestADeafFollowerDoesNotKeepTheLeaderFromDiscardingItsLog` |
-
-**Two that failed at c70ebc0b for no fault of the product.** `arm64_host_loses_its_bond_to_popcnt` builds the program for arm64 within its time limit. It ran out of time at a load over 200, and passed in 28 s the second time, when most of that build would have been cached.
-`hung_relay_costs_a_quarter` failed twice on a missing file. Its runner writes that only if a request ends between its 5,000th and 6,000th unit, and requests have up to 1,500. In the second run all four hosts had over 99.8% of a full score. A copy that writes the file at the first request past 5,000 passes.
+Models that wrote none of these found each at least as strict as before: `TestKeepersThatLeftLongAgoStopNoBareMajority`, the former known issues of elections and forwarders, the three tests of lost indexes in 811d2c34, ~~OnlyASoundDealerRefutesAComplaint~~, the split of the test with half silent, and 0f8fd85d. 9311e54a has the same checks, but fewer networks at once no longer starve each other. [One change of a checker](bugs/103c-late-challenges.md#seed-56-again) was looser, and was not kept.
