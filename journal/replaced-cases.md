@@ -49,9 +49,9 @@ Five more call the script, and pass without it, which shows little: `one_keeper_
 | `archive_lacks_what_its_examples_import` | The release script had come to give `go build` a folder, which the case's stand-in cannot write. It names the file again. | passed |
 | `certificate_from_a_fast_clock` | It needs OpenSSL 3.4 or later. | passed with one |
 | `undecided_alert_has_no_time` | It wants five claims undecided with 60% of the weight voting. Each still draws 86 slots 5.7% of the time, so one run in four fails. | passed, twice |
-| `release_archive_lacks_what_it_refers_to` | Five builds with a cold cache, in 110 s, at a load of 180. | @R1@ |
-| `claim_not_repeated_after_funds_return` | The claim was repeated, but had 3 s to be opened, at a load of 90. | @R2@ |
-| `restarted_keeper_calls_needless_second_committees` | Its set-up gave up waiting for votes, at a load of 500. | @R3@ |
+| `release_archive_lacks_what_it_refers_to` | Five builds with a cold cache, in 110 s, at a load of 180. | passed, with the builds cached |
+| `claim_not_repeated_after_funds_return` | The claim was repeated, but had 3 s to be opened, at a load of 90. | passed |
+| `restarted_keeper_calls_needless_second_committees` | Its set-up gave up waiting for votes, at a load of 500. | **failed twice more,** at 160 and 200, and so did version 6 beside it. It needs two free cores. |
 
 Two that passed can also fail by chance. `refused_debit_is_carried_out_later` holds back one retry where a hedge may send two, and the runner of `hung_relay_costs_a_quarter` may not write a file that it reads.
 
