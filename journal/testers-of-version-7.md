@@ -229,3 +229,18 @@ It also tried the verifier's own pairing against the library's on 220 random sig
 ### A newcomer's reading
 
 A model that had not seen the code followed the guides from a fresh clone, after the manual was cut. It sent 20 finds to the docs. It also met three misleading messages, which are left: `sites set` prints the keepers of the old network file, `host status` advises a deposit after a withdrawal of everything, and granting a key in a refounded network asks for a `rekey` that is not needed. Once, with a bank that called payments returned and later sent, `payouts run --reconcile` on a new folder counted them as sent and did not name the clash. That was not traced.
+
+### The last changes, read again
+
+Another model read e50910a20 to 79a12944e, and ran nothing. It found no loss of confirmed data and no hang. The code was frozen by then, so all of this is left.
+
+| what | its verdict |
+| --- | --- |
+| The siege's `SoundLeadersStay` | Looser. It begins only once all keepers are in the leader's view, so a sound leader that is deposed sooner goes unreported. |
+| The old disk that ran alone, and the fault that is played up to three times | An outcome that failed now passes, though safety is judged as before. The first reader had called both as strict. |
+| The first seeds of the engine's planted bugs | Some moved, so the test no longer shows that the old seeds catch them. |
+| The successor of the watcher's case | It takes any retryable error, so on a slow machine it can pass before it reaches its guard. |
+| The successors of the cases of a refounding and of two dead keepers | The first founds no network. The second has a backup, and pays once where the case pays twice. |
+| The repeat of an unacknowledged post | It is tried up to every 2 s with no jitter, for superseded claims too, and under rules 6 every post has one. That may feed an overload. It was not measured. |
+| Work on early news | It is still dropped if the second signature is 25 s late. |
+| A host's refusal of a lone word | It counts the keepers that it knows. With an old file of three or fewer, it can take one until it has learnt the roster. |
