@@ -52,6 +52,20 @@ These three were not timed apart:
 - The first note no longer moves with the keepers' queue. It leaves 550 ms before the seal, and left at 720.
 - A swarm's steady host keeps the work of the time that it overslept. **That mends the rig, and gains a real host nothing.** Version 6 gets it too, by its patch.
 
+That row is `507d36f7`, with `--validation 15`. It was final after 5.9, 5.3 and 5.8 s, keepers took 5.9 to 6.1 ms a host, and relays 2.4 to 2.5. The margin then changed [once more](#at-100000-hosts-the-first-build-was-worse), which by arithmetic moves this crowd's by 3 ms.
+
+**The final build has only disturbed runs.** In two pairs in turns with `--validation 20`, other tenants kept the machine's cores waiting for 500 to 1,500 s a run, where a quiet run has under 40.
+
+| | version 6 | `784182d5` |
+| --- | --- | --- |
+| pay lost, % | 4.6, 7.4 | 0.59, 0.33 |
+| by the worst host, % | 28, 27 | 2.5, 1.1 |
+| end of work to final, p99, s | 17.9, 21.1 | 9.3, 10.5 |
+| keepers' CPU a host, ms | 9.8, 11.4 | 7.5, 7.7 |
+| relays' CPU a host, ms | 8.4, 10.9 | 3.5, 3.6 |
+
+At `28ed7a76`, in their first runs in virtual time, 99 of the 100 random bad days passed, and so did `scenarios/bad-day.toml`. None lost any pay in sum, and no host over 0.02%. Seed 72 [restarts the work](bugs/103c-late-challenges.md), as before.
+
 ## The report's calm day
 
 In virtual time relays are next to all keepers, so far hosts' margins fell by 150 ms. Against the old baseline that gain would have hidden a loss of 0.25% in every bad day's test. So the baseline now follows a note's recorded trip, as it follows the quickest post, and only upwards. It still allows the servers 50 ms.
