@@ -164,7 +164,9 @@ func TestChangesOfParamsAddUpAndWaitForTheNextEpoch(t *testing.T) {
 	c.Open(e, c.Hosts...)
 	// A keeper answers a post just before it brings its status up to date.
 	c.Until("the status shows the openings", func() bool { return c.Leader().GetEpoch().GetCounts().GetOpened() == 4 })
-	expectOn(t, c, statusCommand(), 0, "to the deadline\n4 claims, 4 opened, turnout 0.0% (0 of 512", "--wait", "1m")
+	// On a starved machine, a line on outages comes between these two.
+	expectOn(t, c, statusCommand(), 0, "to the deadline\n", "--wait", "1m")
+	expectOn(t, c, statusCommand(), 0, "\n4 claims, 4 opened, turnout 0.0% (0 of 512", "--wait", "1m")
 	c.Vote(e, c.Hosts...)
 	next := c.RunTo(2, pb.Phase_PHASE_WAITING).GetParams()
 	if e.GetParams().GetFee() == 7 || next.GetFee() != 7 || next.GetValidationMs() != 45_000 {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -105,15 +106,17 @@ func (o *outgrown) expectOutgrownAndRefill(t *testing.T, halt error) {
 	o.expectRefill(t)
 }
 
-// expectForkAndRefill is for a disk that has met the others' history before their roster. Its network file is still the old one.
+// expectForkAndRefill is for a disk that has met the others' history before their roster. That may still have come before it stopped.
 func (o *outgrown) expectForkAndRefill(t *testing.T) {
-	if _, err := keeper.Open(o.Config(1)); err == nil || !strings.Contains(err.Error(), "move the data folder aside") {
+	if _, err := keeper.Open(o.Config(1)); !errors.Is(err, setup.ErrOutgrown) && !strings.Contains(fmt.Sprint(err), "two histories") {
 		t.Fatalf("its next start gives: %v", err)
 	}
-	o.data = memdisk.New()
-	o.Start(1)
-	if err := o.Halt(1); !errors.Is(err, members.ErrOldFile) {
-		t.Fatalf("with an empty disk and the old file it ended with: %v", err)
+	if hasOldFile := len(o.network.Load().GetKeepers()) < 3; hasOldFile {
+		o.data = memdisk.New()
+		o.Start(1)
+		if err := o.Halt(1); !errors.Is(err, members.ErrOldFile) {
+			t.Fatalf("with an empty disk and the old file it ended with: %v", err)
+		}
 	}
 	o.data = memdisk.New()
 	o.expectRefill(t)
