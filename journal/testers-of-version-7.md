@@ -244,3 +244,5 @@ Another model read e50910a20 to 79a12944e, and ran nothing. It found no loss of 
 | The repeat of an unacknowledged post | It is tried up to every 2 s with no jitter, for superseded claims too, and under rules 6 every post has one. That may feed an overload. It was not measured. |
 | Work on early news | It is still dropped if the second signature is 25 s late. |
 | A host's refusal of a lone word | It counts the keepers that it knows. With an old file of three or fewer, it can take one until it has learnt the roster. |
+
+A full run on the frozen code then failed two tests by chance. In one, a starved keeper had counted an outage, and its line came between two that the test wanted side by side; it now looks for each. In the other, the old disk above met both the others' history and their roster, which its new branch had not foreseen. Most such failures have one cause: the packages that compute in virtual time put a load of over 200 on 32 cores, beside keepers on the real clock. CI now runs those at a lower priority.
