@@ -78,10 +78,9 @@ func TestOneFaultyKeeperProvesNoFalseWeightOrAbsence(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				virtual(t, func(t *testing.T) {
 					c, liar, sound := liarFirst(t)
-					faulty.network = protocol.NetworkID(c.Network())
 					liar.weights = faulty
-					for _, m := range sound {
-						m.weights.network = faulty.network
+					for _, m := range append(sound, liar) {
+						m.weights.network = protocol.NetworkID(c.Network())
 					}
 					want := &pb.WeightRow{Key: new(mockKeys["bob"])[:], Name: "bob", Weight: 20}
 					if _, row, err := c.ProveWeight(t.Context(), 2, host); !proto.Equal(row, want) {
