@@ -1,6 +1,6 @@
 # Where the time goes
 
-**Result.** With 100,000 hosts the bad day took **75 and 76 s** for a goal of 60, and a calm one **24 and 35 s** for a goal of 15. Hosts lost 0.24 to 0.64% of their pay, for a goal of 0.1%. So all three are missed, and the times are four to seven times the limit. 20,000 hosts with checkers met their 300 s. 4,000 took 361 s, at 101 ms a unit in place of 70. No run broke a promise or accepted a false claim.
+**Result.** With 100,000 hosts the released code settles the bad day in **45 and 54 s,** and in 45 s beside a keeper that lies, for a goal of 60. Both costly targets meet their 300 s. **Two goals are missed:** a calm day takes 18 and 20 s for 15, and hosts lose about 0.5% of their pay for 0.1%. The times are two to five times the limit. No run broke a promise or accepted a false claim. [The released code](#the-released-code) has the tables, and the sections before it the way there.
 
 ## The questions
 
@@ -20,17 +20,17 @@ Sets 5 and later ask three more, which need eight cores a keeper and real distan
 
 ## Method
 
-[bench/scale](../bench/scale/README.md#the-target) has the commands, and its `table.py` prints the tables. There were about 42 virtual machines with 296 cores, which were new for each of four sets of runs: six keepers of 8 cores and the relays in three sites 80 ms apart, 24 machines of 8 for the hosts, and an observer.
+[bench/scale](../bench/scale/README.md#the-target) has the commands, and its `table.py` prints the tables. There were about 42 virtual machines with 296 cores, which were new for each set of runs. The first four sets had six keepers of 8 cores and the relays in three sites 80 ms apart, 24 machines of 8 for the hosts, and an observer.
 
 - **Keepers paid the module's whole cost. Hosts took the shortcut** of `bench/bad-day`, and their samples are added back at one core a host.
 - Each host had its own connections, with a round trip of 20 to 300 ms. Scores had a mean of 16,384. There were 100 fakes, and 20 claims overstated by a quarter.
 - The machines were AMD EPYC that differed twofold in speed, and other tenants took up to half of some. Traffic went through software tunnels, which use cores. Relays were pinned to 20 cores, and their machines had 20 more, which the tunnels could use.
-- In the last two sets, the hosts got the 24 least disturbed of 28 machines. Keepers and relays took theirs as they came.
-- Windows were 80 s on the calm day and 120 to 150 s on the bad one, not 600, since a run lasts its whole window. A short one makes keepers stop waiting for votes sooner, and gives late openings no committee.
+- In sets 3 and 4, the hosts got the 24 least disturbed of 28 machines. Keepers and relays took theirs as they came.
+- Windows were 80 s on the calm day and 120 to 150 s on the bad one, not 600, since a run lasts its whole window. Set 7 has one of 600. A short one makes keepers stop waiting for votes sooner, and gives late openings no committee.
 - **Times run from the end of the work.** `assay check` counts from the freeze of the snapshot, and so leaves out the closing notes.
 - **The limit** is the longer of two counts. One is what keepers cannot avoid: two spot samples a claim and those that neither committee covers, twice for a lost keeper's, at a unit's time on an idle machine, and 15 µs for each signature. The other is the trips that the farthest host takes in turn, and its samples.
 
-## Every run
+## Sets 1 to 4
 
 The unit is the median over the keepers' idle machines. It takes a fifth to a half longer once they are full. The first set had a module of cost 17, and the others 12, which the first set's machines would run in 1 ms. **So no two sets compare directly.**
 
@@ -51,7 +51,6 @@ The unit is the median over the keepers' idle machines. It takes a fifth to a ha
 - **Set 2's losses came from the test's hosts.** A new way of working took one unit at a time, under a lock that 4,000 hosts shared, on machines that lost up to 60% of their time. With batches, and the worst machines left out, no claim was lost again. Those two were not tried apart.
 - For 20,000 hosts the live keepers' samples of their cores were not kept, so that run has no table. Its p99 was 232 s, and its unit is from the two lost keepers' machines. The checkers computed for 93% of the time, and waited for 2%.
 - The last run's cost of 840 was meant for 70 ms. Its p99 was 290 s, and 71 s are added for validators, though keepers would have run some samples meanwhile. In proportion, 70 ms would give 251 s. That is arithmetic, and was not run.
-- Not played: a keeper that lies, a window of 600 s, and more than 100,000 hosts.
 
 ## The first tables
 
@@ -376,15 +375,208 @@ Percent of each role's cores that was computing / sending / on disk / stolen by 
 
 Checkers were full from the seed to the end, so more of them would help in proportion. The last claims had the fewest votes, and keepers take the cheapest first.
 
+## Sets 5 to 7
+
+The hosts had 16, 24 and 20 machines, and the three sets ran on three generations of EPYC. Keepers took each site's two fastest machines, of three to six. A machine's unit doubles while another tenant uses the other half of its cores, so the idle figure is a poor guide. The second one is a sample's wall time in the run, by `assay_keeper_sample_cores_needed`, and includes its waits for a core.
+
+| set, build | day | cost; a unit idle and in the run, ms | window, s | the number, s | limit, s | pay lost, % | keepers' samples a claim |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5, before the changes below | bad | 12; 1.1, 1.9 | 120 | 54.3 | 14.0 | 0.46 | 4.2 |
+| | calm | 12; 0.75, 1.8 | 80 | 21.1 | 3.5 | 0.48 | 2.3 |
+| 5, with changes 1 to 7, on the same machines | bad | 12; 0.8, 1.7 | 120 | 55.1 | 9.9 | 0.41 | 5.2 |
+| | calm | 12; 0.8, 1.8 | 80 | 18.2 | 3.6 | 0.47 | 2.3 |
+| 6, `53e333db9`, with all | bad | 12; 1.7, 2.3 | 120 | 58.9 | 21.5 | 0.91 | 4.4 |
+| | a keeper lies | 12; 1.4, 2.4 | 120 | none: a p99 of 40.6 | 9.2 | 0.80 | 3.8 |
+| | calm | 12; 0.9, 2.2 | 60 | 22.2 | 4.3 | 0.91 | 2.3 |
+| **7, `79a12944e`, as released** | bad | 18; 1.2, 2.3 | 120 | **53.5** | 15.3 | 0.43 | 4.2 |
+| | bad | 16; 1.2, 1.9 | 600 | **45.3** | 14.8 | 0.53 | 4.5 |
+| | a keeper lies | 18; 1.35, 2.2 | 100 | **45.1** | 8.7 | 0.47 | 4.0 |
+| | calm | 16; 1.3, 2.0 | 60 | **19.6** | 5.7 | 0.49 | 2.2 |
+| | calm | 12; 1.0, 1.6 | 60 | **17.8** | 4.6 | 0.55 | 2.2 |
+| | 20,000 hosts, 40% silent, a site lost, 192 cores of checkers | 124; 9.1, 13 | 240 | **166** | 75 | 0.16 | 133 |
+| | 4,000 hosts, likewise | 869; 62, 89 | 280 | **250** | 103 | 0.01 | 133 |
+
+- **Much of the fall from 75 s was the machines.** The build before the changes took 54 s in set 5, where no relay was starved. The changes' own gain on a bad day was never shown at this size: in their one run beside that build, a keeper lost 22% of its cores, and change 8 was missing.
+- The liar has a quarter of the weight silent too, and no site lost. It inverts every ruling, and forges a command beside every third claim. In set 6 the observer did not ask the others for their status, which P11 needs, so that run has no number.
+- The costly rows aimed at 10 and 70 ms by the mean of all their machines. The keepers' median was a tenth lower. In proportion they would take 183 and 281 s.
+- Set 6 lost more pay because [hosts' last notes came too late](a-crowd-at-the-servers.md), which was mended before set 7.
+
+### The changes
+
+None was timed alone in turns at this size, so each is judged by the quantity that it aims at.
+
+| change | its own measure |
+| --- | --- |
+| 1. **Surveys go on while all workers are busy,** and sort by counting. A free worker had waited for a slice before each job. A job now also yields once before it begins, so posts go first. | On the calm day, keepers waited 17% of their time during the openings and 11% during the samples. After it, 5 and 4%. Surveys got costlier: they took a tenth of a one-core keeper until they were spaced by the queue, and take 2 to 4% of a large one. |
+| 2. **[The call goes by the turnout.](calls-at-once.md#later-the-call-goes-by-the-turnout)** | From 90% having voted to the call took 8 s before, and 16 to 21 s in set 4. It took 1.8 to 3.4 s in all six runs since. |
+| 3. **Idle keepers run known hosts' spot samples before the openings.** | From 6 s before the seal to 4 s after it, the six keepers spent 2 s in compiled units before, and 46 after. That is about a second of the calm day. |
+| 4. **Second votes and briefs read flat arrays,** where each had followed three pointers. | The goroutine that applies the log was 98% busy for the 14 s of second votes before, and 43 to 83% after. Entries lagged 2.3 s at most, and then 1.0. |
+| 5. **A direct reader gets 4,096 facts for a round trip,** as a relay's does. It got 512. | From a fact to the client took 2.5 and 0.8 s on average before. With a site lost it has since taken 3.2, 1.5, 0.2 and 0.2 s, so the gain is unproven. The first of those had a stall of 5 s. |
+| 6. **Notes are sorted in and chosen on several cores.** | Choosing fell from 0.7 to 0.3 s of the goroutine that logs them. **The freeze came no sooner:** 2.2 and 2.3 s before, 2.2 and 2.5 after. |
+| 7. **A keeper keeps more room for garbage, and for a minute.** | Collections fell from 6.3% of its CPU to 1.4%. Its peak rose from 1.5 to 2.1 GB. |
+| 8. **Free keepers take over while second votes pour in.** The samples that wait for those votes had stood ahead in the queue. | In set 5 the quickest keeper had little to do for 9 s, and keepers waited 26% of the last stage. Since then, 8%. |
+| 9. **A called claim is reviewed only for votes on its thinnest sample.** | Reviews took 4.1 s of a keeper before, and under 0.8 s after. The applying goroutine was at most 51% busy. |
+| 10. **A round of notes is a keeper's whole share.** Six rounds of 300 ms had followed each other. | The freeze came at 2.2 to 2.5 s before, and at 1.8 to 2.2 s after. |
+| 11. **A keeper whose accusations keep proving false is no longer believed** (below). | In virtual time a keeper ran 44 samples in two engines before, and at most 8 after. The first call took 72% of the claims, and then over 98%. |
+
+Together they took the calm day from 21.1 to 18.2 s on the same machines, in one run each.
+
+### A keeper that lies
+
+A false accusation cost its keeper one sample, and two others a sample in two engines each: about fifteen in all. A disputed claim also missed the call. With 2,000 hosts on a busy machine, a keeper that inverted its rulings took the p99 from 18 to 39 s, in one run each.
+
+| option | verdict |
+| --- | --- |
+| Ignore its accusations | The rules open a dispute for each. |
+| Treat it as down | Two would stand in for it, and it could still accuse. |
+| One engine for every dispute | No. A sound accuser may have met a bug that the others' faster engine shares. |
+| One engine once four of its accusations have proved false in two | Built first, and wrong. No sample is disputed twice, so it could accuse all 128 of a friend's claim, and leave no secret sample to draw. |
+| **The same, but the usual secret share still takes two engines** | Chosen (`TestFalseAlarmsShieldNoClaimFromSecretSamples`). |
+
+That showed an older hole. A disputed spot sample had no secret samples, so two accusations spared any claim all of them. It now has them. A keeper that accuses every sample of every claim still makes two others run each, and was not played.
+
+### Wrong guesses
+
+- We took the seal for serial work, by the profile. A log of each entry showed six commits in turn, with the applying goroutine a quarter busy.
+- We blamed starved relays for all late openings. With none starved, 1.4% still came 16 to 42 s late: a host's standing waited for the frozen site. That was mended, and in set 7, 99% were logged by 16 s.
+- We expected keepers' own work on posts to have a large part to cut. On a calm day its profile is flat.
+
+### The bad day of 2,000 hosts
+
+`bench/bad-day/play.py --window 300 --unchecked` on 32 idle cores of an AMD EPYC, three runs each in turns. That flag ends a run at its last final, so no promise is checked, and the 3.2 s for validators' samples are from checked runs.
+
+| build | p99 and 3.2 s | keepers' CPU a claim, ms |
+| --- | --- | --- |
+| `f0e808ab` | 105.5, 111.2, 110.1 | 153, 160, 158 |
+| `79a12944e` | 10.9, 11.2, 10.8 | 11.5, 11.9, 11.1 |
+
+That is **10.1 times sooner for a goal of 12, and a 13.7th of the CPU for a 15th.** The p99 alone is 13.9 times lower. With `--window 16` and all checks, on another such machine, the changes above took the number from 12.5, 12.9 and 12.3 s to 12.2, 11.6 and 11.7, at 2.0 ballots a host. Keepers are 99% busy, and three fifths of that is samples that the rules leave to them.
+
+## The released code
+
+### The bad day, with the window of 600 s
+
+| result |  |
+| --- | --- |
+| the number | **45.3 s**: a p99 of 41.4 s, and 3.9 s for the samples that hosts skipped |
+| the limit | 14.8 s. Signatures, and the samples that no committee covers, take 14.8 s of 32 cores. Trips and validators' samples take 5.8 s in turn |
+| checks | 0 promises broken, 0 honest claims lost, 0 of 120 false ones accepted |
+| pay lost | 0.53%, and 12.2% by the worst host. Claims hold 98.43% of the whole phase's work |
+| a unit on keepers' idle machines | 0.85 to 1.53 ms, median 1.18 |
+| a claim took | 4.5 of keepers' samples, 2.0 ballots and 7.1 dials |
+
+| phase, s | hosts | half | 90% | 99% | last |
+| --- | --- | --- | --- | --- | --- |
+| the snapshot is frozen; the seed |  | 1.8; 2.0 |  |  |  |
+| hosts send their openings | 99,980 | 3.9 | 9.2 | 13.5 | 34.1 |
+| openings are on the record | 99,980 | 9.3 | 13.3 | 16.2 | 47.7 |
+| hosts send their first ballots | 93,863 | 6.0 | 11.0 | 15.6 | 48.4 |
+| first votes are acknowledged | 93,863 | 14.4 | 16.2 | 53.7 | 59.9 |
+| second committees are called | 99,651 | 18.2 | 18.2 | 18.2 | 18.4 |
+| second votes are acknowledged | 93,863 | 25.9 | 30.4 | 34.0 | 49.1 |
+| **a client holds the final fact** | 99,980 | 32.8 | 37.4 | 41.4 | 48.3 |
+
+| request, s | typical | slowest 1% | slowest |
+| --- | --- | --- | --- |
+| a claim | 0.53 | 1.21 | 2.39 |
+| an opening | 4.93 | 12.02 | 30.16 |
+| a ballot | 3.23 | 11.99 | 40.42 |
+
+Percent of each role's cores that was computing / sending / on disk / stolen by other tenants / waiting:
+
+| waiting for | s | keepers, 32 cores | relays, 13 cores | hosts, 160 cores | MB/s into a keeper |
+| --- | --- | --- | --- | --- | --- |
+| notes and the seed | 0.0 to 2.0 | 30 / 12 / 0 / 2 / 56 | 6 / 6 / 0 / 8 / 80 | 8 / 4 / 0 / 7 / 81 | 17 |
+| openings | 2.0 to 13.3 | 74 / 18 / 1 / 3 / 5 | 29 / 16 / 0 / 20 / 34 | 23 / 17 / 0 / 13 / 47 | 95 |
+| first votes | 13.3 to 16.2 | 81 / 12 / 0 / 1 / 5 | 27 / 17 / 0 / 18 / 38 | 11 / 10 / 0 / 11 / 67 | 47 |
+| the call | 16.2 to 18.2 | 84 / 8 / 0 / 1 / 7 | 17 / 15 / 0 / 20 / 47 | 9 / 8 / 0 / 9 / 74 | 7 |
+| second votes | 18.2 to 30.4 | 78 / 12 / 0 / 1 / 8 | 37 / 25 / 0 / 11 / 28 | 20 / 16 / 0 / 13 / 50 | 36 |
+| keepers' samples | 30.4 to 37.4 | 82 / 9 / 0 / 1 / 8 | 19 / 13 / 0 / 7 / 61 | 8 / 9 / 0 / 10 / 73 | 5 |
+| **all, up to the 90%** | 0.0 to 37.4 | 75 / 13 / 0 / 2 / 10 | 28 / 18 / 0 / 14 / 41 | 17 / 14 / 0 / 12 / 58 | 46 |
+
+| mean of the claims | all | last 10% | last 1% |
+| --- | --- | --- | --- |
+| opened at, s | 9.3 | 9.7 | 11.2 |
+| one way to its relay, ms | 79.5 | 79.8 | 79.9 |
+| its machine's stolen time, % | 11.7 | 11.8 | 12.0 |
+| first votes | 96.0 | 94.9 | 94.2 |
+| called, % | 99.7 | 96.8 | 84.2 |
+| keepers' rulings | 3.7 | 10.0 | 19.1 |
+| place in the list, % | 50.0 | 60.7 | 57.9 |
+| from its fact to the client, s | 0.2 | 0.1 | 0.1 |
+
+| percent of its cores | keeper-2 | keeper-3 | keeper-5 | keeper-6 |
+| --- | --- | --- | --- | --- |
+| stolen, up to the 90% | 3 | 1 | 2 | 1 |
+| waiting, in the tail | 48 | 57 | 48 | 53 |
+
+**The last claims had more work.** A sixth of the last 1% were opened too late for the call, so keepers ran their whole gaps. The others waited for what second committees left, which keepers run after the spot samples. The slowest first votes were acknowledged only after the finals. In the other bad day, whose units took a quarter longer, the phases up to the second votes were within a second of these, and the last stage took 12 s in place of 7.
+
+### A calm day
+
+| result |  |
+| --- | --- |
+| the number | **17.8 s**: a p99 of 16.7 s, and 1.2 s for the samples that hosts skipped |
+| the limit | 4.6 s. Signatures, and the samples that no committee covers, take 4.6 s of 48 cores. Trips and validators' samples take 2.3 s in turn |
+| checks | 0 promises broken, 0 honest claims lost, 0 of 120 false ones accepted |
+| pay lost | 0.55%, and 9.4% by the worst host. Claims hold 98.41% of the whole phase's work |
+| a unit on keepers' idle machines | 0.94 to 1.28 ms, median 1.02 |
+| a claim took | 2.2 of keepers' samples, 1.1 ballots and 2.0 dials |
+
+| phase, s | hosts | half | 90% | 99% | last |
+| --- | --- | --- | --- | --- | --- |
+| the snapshot is frozen; the seed |  | 1.9; 2.1 |  |  |  |
+| hosts send their openings | 99,980 | 4.2 | 6.9 | 10.1 | 15.0 |
+| openings are on the record | 99,980 | 7.7 | 10.1 | 11.5 | 15.6 |
+| hosts send their first ballots | 99,980 | 5.6 | 8.4 | 10.9 | 15.2 |
+| first votes are acknowledged | 99,980 | 11.8 | 13.2 | 13.8 | 17.1 |
+| **a client holds the final fact** | 99,980 | 13.1 | 15.5 | 16.7 | 16.8 |
+
+| request, s | typical | slowest 1% | slowest |
+| --- | --- | --- | --- |
+| a claim | 0.55 | 1.47 | 2.85 |
+| an opening | 3.37 | 7.06 | 9.79 |
+| a ballot | 5.43 | 8.91 | 10.60 |
+
+Percent of each role's cores that was computing / sending / on disk / stolen by other tenants / waiting:
+
+| waiting for | s | keepers, 48 cores | relays, 20 cores | hosts, 160 cores | MB/s into a keeper |
+| --- | --- | --- | --- | --- | --- |
+| notes and the seed | 0.0 to 2.1 | 33 / 12 / 0 / 3 / 51 | 3 / 5 / 0 / 5 / 87 | 8 / 4 / 0 / 4 / 84 | 16 |
+| openings | 2.1 to 10.1 | 68 / 20 / 1 / 4 / 8 | 29 / 16 / 0 / 15 / 40 | 28 / 18 / 0 / 9 / 45 | 99 |
+| first votes | 10.1 to 13.2 | 77 / 15 / 1 / 2 / 5 | 16 / 13 / 0 / 5 / 66 | 11 / 9 / 0 / 7 / 72 | 55 |
+| keepers' samples | 13.2 to 15.5 | 84 / 7 / 0 / 1 / 7 | 4 / 6 / 0 / 2 / 88 | 4 / 4 / 0 / 3 / 89 | 2 |
+| **all, up to the 90%** | 0.0 to 15.5 | 68 / 16 / 1 / 3 / 13 | 19 / 12 / 0 / 10 / 59 | 18 / 12 / 0 / 7 / 63 | 65 |
+
+| mean of the claims | all | last 10% | last 1% |
+| --- | --- | --- | --- |
+| opened at, s | 7.6 | 7.7 | 7.9 |
+| one way to its relay, ms | 79.3 | 80.3 | 81.4 |
+| its machine's stolen time, % | 7.0 | 7.0 | 6.9 |
+| first votes | 128.0 | 128.0 | 128.0 |
+| called, % | 0.0 | 0.0 | 0.0 |
+| keepers' rulings | 2.0 | 2.4 | 3.5 |
+| place in the list, % | 50.0 | 91.8 | 95.7 |
+| from its fact to the client, s | 0.4 | 0.1 | 0.1 |
+
+| percent of its cores | keeper-1 | keeper-2 | keeper-3 | keeper-4 | keeper-5 | keeper-6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| stolen, up to the 90% | 2 | 5 | 3 | 2 | 1 | 3 |
+| waiting, in the tail | 14 | 19 | 25 | 20 | 16 | 23 |
+
+**The last claims were last in the list,** which keepers work through in order. No machine was late.
+
 ## What stands in the way
 
 | obstacle | measurement | what might remove it |
 | --- | --- | --- |
-| **Keepers' cores are full** from the seed on. | They wait 10 to 20% of the time, but for the seal and the tail. In sets 3 and 4, relays and hosts' machines waited at least a quarter of every stage. | Checkers, or a runner for keepers. The target allows neither at 1 ms. |
-| **Posts cost more than the limit counts.** | On a calm day, openings and first votes take keepers 11 s, in which samples get under half of the cores. Each keeper takes in about 100 MB/s. The profile is flat: signatures and garbage collection are 8% each. | Fewer bytes an opening. Even with samples for free, the seal and those posts would take about 10 of the 15 s. |
-| **Second votes:** every keeper reads and counts all 31 million. | They took 23 to 29 s, beside the samples that were left. | Sharing the check of tags as samples are shared. That changes the rules. |
-| **A trickle of late votes puts the call off.** | In set 4, 90% had voted at 20 and 17 s, and the calls came at 41 and 33 s. In set 3, with no trickle, that gap was 5 s. Keepers mostly had spot samples to run meanwhile. | Calling once the turnout has nearly stopped rising. This is the next thing to try, and may be worth up to 10 s. |
-| **The seal takes 2 to 5 s,** with two thirds of keepers' cores unused. | Sorting, choosing and applying notes take about 1.5, 1.3 and 0.5 s of one goroutine each. Larger rounds did not shorten it. | Sorting and choosing on all cores. A fix of the choosing came after the last build. |
-| **Secret samples in two engines** | 13 to 20% of keepers' CPU while they run spot samples | A thinner share in a class this large. It would raise what a shared bug can earn, so we left it. |
-| **A client reads a burst of facts slowly.** | With the leader frozen, half were final at 54.9 s, and the observer had them at 61.5 s. That added 1 s to the p99. | Not traced. |
-| **Pay** | In the best runs, a late challenge cost 0.12% and the margin 0.11 to 0.15%. In set 4, whose relays lost a sixth of their time or more, lost raises added up to 0.14%. 20,000 hosts lost 0.08%. | More relays. How much is the tunnels', and how much the swarms', is not known. |
+| **Keepers' cores are full** from the seed on. | They wait 5 to 8% of each later stage. On a calm day, compiled units take 38% of a keeper's CPU, and on a bad one 55%. | Checkers, or a runner for keepers. The target allows neither at 1 ms. |
+| **A unit costs more than the limit counts.** | The cores are halves of real ones. A sample took 1.6 to 2.3 ms of wall time, where an idle machine took 1.0 to 1.35. | Nothing in the code. |
+| **Secret samples in two engines** | 17% of a keeper's CPU on a calm day, or about 2 of the 2.8 s that are missing. The interpreter takes about 6.5 times as long as compiled code. | Fused instructions might halve that. We left the second engine alone so near a release. A thinner share would raise what a shared bug can earn. |
+| **Posts** | The other 45% of that CPU is flat: signatures 6%, the rest of reading the log 8%, applying it 4%. The kernel and the tunnels take 16% of the cores, at up to 100 MB/s. | Fewer bytes an opening, which is a format. |
+| **The seal takes 2 s.** | Each keeper checks 100,000 signatures, and 38 MB of notes pass through the leader, in three rounds or more. The signatures and three commits alone would take about 0.8 s. | Logging fewer than three copies of a note. |
+| **Second votes:** every keeper reads all 31 million. | Reading ballots takes 6 to 8% of its CPU on a bad day, mostly in hashes and misses of the cache. | Sharing the check of tags, which changes the rules. |
+| **Pay** | A late challenge cost 0.25 to 0.32%, the notes' margin 0.15%, and lost raises at most 0.06%. At the challenge, a relay's machine repeated over 20,000 segments within 2 s, and over its two runs one's tunnel dropped 8% of all packets. | The first is at least partly these tunnels', and needs a real network to tell. The margin alone is over the goal: a relay of one core takes up to half a second for 10,000 notes. More relays, or a longer work phase. |
+| **A reader of facts can stall.** | Once, in set 5, the observer got nothing for 5 s, with a site frozen and a keeper lagging. | Not traced. |
+
+Not played: more than 100,000 hosts, a liar that leads, and a liar beside a lost site.
