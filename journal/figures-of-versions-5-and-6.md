@@ -1,6 +1,6 @@
 # The figures of versions 5 and 6
 
-The docs gave these figures until version 7. [Performance](../docs/performance.md) has today's. They are of builds of version 5, unless a row names another. The last three paragraphs are of early builds of version 7.
+The docs gave these figures until version 7. [Performance](../docs/performance.md) has today's. They are of builds of version 5, unless a row names another. The feed's is of version 6, and those of a month's books and a weight's proof are of early builds of version 7.
 
 The main figure is the time from an epoch's seal to a final outcome, for the slowest 1% of honest claims ("p99"). Each value in a list is one run.
 The *idle* machine had 32 cores, shared by keepers and hosts over loopback. The *busy* one was four cores with AVX-512, of a machine that other work kept full. All were virtual, with AMD EPYC processors and Linux.

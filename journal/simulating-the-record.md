@@ -86,6 +86,48 @@ These have six keepers, an old disk, and [a liar that keeps up lies about itself
 The checker now excuses a vote only if its chain differs from the committed one at the entry where the keeper's own log starts. That replaces the excuse of seed 98194, which had passed votes of keepers with no such snapshot.
 Having the engine withhold the vote would need no excuse, but would add a rule to the votes that protects nothing. The first guess, that an install had dropped entries which a certificate needed, was wrong.
 
+## Before the release
+
+The engine that had passed 2,000 schedules was played on, with six keepers, a liar and an old disk. **None of these schedules forked, lost a commit or read stale. But three of the first 60,000 stalled for all of the 120 s that they are given, which breaks P12.**
+
+| build | schedules | first seed | failed |
+| --- | --- | --- | --- |
+| e50910a20 | 60,000 | 1,000,000 | 3 stalls |
+| with the first mend | 24,000 | the same | 1, by the checker's fault |
+| e8959d5b9 | 82,000 | the same | 2 needless elections, and 1 by the checker's fault |
+| cd38cf1ce | 4,000 | 3,000,000 | none |
+FINALROW
+
+### A liar and a keeper that is cut off
+
+Seeds 1018945, 1024711 and 1025074 had the same stall. Four sound keepers could talk, and went through up to 14,000 views in two minutes without a commit. The fifth reached only the liar, and its turn came right after the liar's.
+
+In its turn it resigned, and complained for the next view whose leader it heard: the liar's, five views on. The liar seconded that, and two complaints move everybody. In the liar's turn the two moved on by one, and it began again.
+The sound leaders' views were skipped or left at once, and no timeout doubled, since nobody had failed but by resigning.
+
+[The mend for a star of keepers](mending-the-engine.md#keepers-that-talk-only-through-one) had let such a keeper complain, on the argument that leaving a leader who has resigned harms nobody. That looked at which view is left, and not at which is named.
+
+| option | verdict |
+| --- | --- |
+| Only a keeper that hears a quorum may complain | A star has no leader again. And a keeper that hears all, but that only the liar hears, makes the same loop: only the liar seems fit to it. |
+| It names the view that its informant asks for | The informant is the liar. |
+| **A keeper that hears no quorum, or lacks sound links to a majority, names the very next view** | Each sound leader gets its turn. A star walks to its hub one view at a time, and so stops at a spoke that is dead. No promise covers a star. |
+
+`TestALiarAndAKeeperThatIsCutOffDoNotPassTheLeadBetweenThem` plays both kinds of cut, and each half of the rule has a case that fails without it. No schedule had shown the second kind: it came from asking why the first worked.
+
+### Sound leaders that a liar replaced
+
+Each of these cost one election, and broke no promise.
+
+| seed | what happened | mend |
+| --- | --- | --- |
+| 1074254 | A keeper blamed the liar for their link. That is judged once a tick, and the next leader closed a generation within the same tick, so the blame fell on it. The liar seconded the complaint. | Blame holds only for the leader that it was found for. |
+| 1079190 | The liar's rejoins closed seven generations in 2.5 s, which kept two far keepers one behind. On entering the last they had seen no commit of it, and complained of an item that was committed there. | A keeper also knows that it is behind when two others say so. |
+| 1000054 | The checker's fault. A keeper that was a generation behind named the same leader as the rest, and then passed through a view that they had left. | A leader counts as established once all are in its view. |
+| 1062002 | The checker's fault. The new leader's base was the liar's closing, which makes the liar the first leader until all have left that view, as they do at once. | It must also have committed its base. |
+
+Both changes of the checker only put off the moment from which a sound leader must stay, by one commit. The two seeds of the engine's faults are tests, and fail with the new checker on the old engine.
+
 ## What remains
 
 - A liar that drips bytes holds up a fetch for 8 s each time that it is asked, and a refill for 45 s once in ten minutes.

@@ -3,6 +3,8 @@
 `bench/record` starts keepers in three sites, 80 ms apart by round trip, on one machine with 32 cores (AMD EPYC). It posts real claims, and poses as twelve relays for the bursts.
 Version 6 (f0e808ab) had five keepers and c9cb2caf six. They ran in turns, three times each. Times are in milliseconds.
 
+This page follows the work in order. [The release](#the-release) has the last figures.
+
 | | goal | floor | version 6 | signed votes |
 | --- | --- | --- | --- | --- |
 | a post at a far keeper, median of 30 | 130 | 120 | 166 to 167 | **128** |
@@ -37,7 +39,37 @@ The floors count trips of 40 ms: three, four with a site lost, and six after 500
 
 Lone posts did not change. That meets the burst's goal, and nearly the freeze's, which takes about 830 ms with no load.
 
-**It is not in the product.** With it `TestTheEpochAfterAnOverloadLosesNoClaim` had not ended after 45 s. Its 1,400 hosts no longer fill the flight, so a starved keeper refuses none and takes all into its log. That is the true price: eight times the backlog when applying is slow. A flight that grows only while the keeper applies all that is committed would have both. That, and checking batches in the pool, are not built.
+**That was not kept.** With it `TestTheEpochAfterAnOverloadLosesNoClaim` had not ended after 45 s. Its 1,400 hosts no longer fill the flight, so a starved keeper refuses none and takes all into its log. That is the true price: eight times the backlog when applying is slow. A flight that grows only while the keeper applies all that is committed would have both.
+
+## A flight that depends on the backlog
+
+The flight's purpose is to bound what waits to be applied. But it counted posts that were only travelling too. So it is now larger while the keeper has applied all that is committed, and 1,024 otherwise. A starved keeper has a backlog from its first commit on, and refuses posts as before.
+
+While a leader is replaced the cores are idle, and afterwards they get the whole backlog at once. So once nothing has been committed for 0.2 s, a keeper checks the signatures in other keepers' waiting batches. The verifier already remembered valid signatures, for the keeper's own posts, so no outcome can depend on it.
+Checking every batch as it arrives was not built: among near keepers it is committed within 2 ms, and would be checked twice.
+
+Four runs each, in turns, on the idle machine:
+
+| | before | a flight of 8,192 | and checks ahead |
+| --- | --- | --- | --- |
+| 100,000 posts in a second | 1,917, 1,561, 1,542, 1,649 | **1,400, 1,303, 1,277, 1,328** | 1,341, 1,290, 1,354, 1,315 |
+| a frozen site: a relay's post | 1,503, 1,323, 1,401, 1,400 | 1,009, 1,032, 1,000, 1,011 | **963, 924, 1,069, 920** |
+| a client's longest wait | 1,227, 1,298, 1,289, 1,202 | 1,100, 1,006, 983, 1,000 | 1,165, 1,125, 1,187, 1,015 |
+
+The checks gave relays' posts 70 ms, and clients nothing: they did worse, which was not traced. A client of a frozen keeper posts again at another some 0.5 s later. By then 25,000 posts a second have filled a flight of 8,192, so its post misses the new leader's first commit. The flight is therefore 32,768.
+
+In the next four runs other tenants held the machine up for 13 to 47 core-seconds a run, so they compare only with each other:
+
+| | a flight of 32,768 | and checks ahead |
+| --- | --- | --- |
+| 100,000 posts in a second | 2,177, 1,828, 1,618, 1,689 | 1,881, 1,584, 1,656, 1,446 |
+| a frozen site: a relay's post | 1,362, 1,128, 1,202, 1,135 | 1,213, 1,121, 1,100, 1,031 |
+| a client's longest wait | 1,328, 1,209, 1,201, 1,191 | 1,215, 1,105, 1,092, 1,016 |
+
+Clients now wait no longer than relays do, and the checks save them 100 to 175 ms. **The floor of 740 ms was too low for this load.** The post that waits longest was sent up to 170 ms before the freeze, and its commit was cut short. With almost no load the longest wait was 790 ms.
+Only a shorter silence than 0.5 s would gain much more, and that would have busy machines replace sound leaders.
+
+The price is that a keeper without a leader takes up to 32,768 posts out of its fair queue, within the same 16 MiB. `BenchmarkOverload` at twice the capacity recovered after 30.1 s with the old flight and 30.4 s with 8,192, where 30 is the least. Its worst 5 s had 75% and 70% of the capacity, on a busy machine. Version 5 had 95%. The likely cause is that entries are now larger in a backlog, so that answers come in lumps.
 
 ## Why `kestrel` is slower
 
@@ -51,3 +83,19 @@ Only in part known. These runs had shorter phases and eleven cores of a busy mac
 | hosts' CPU, s | 37, 36, 35 | 43, 42, 41 | 37, 37 |
 
 The time goes before the openings. Asking two keepers for the seat explains the hosts' added work, and a part of the delay. In profiles of a whole run, keepers' own signatures rose from 1.0 s to 2.4 s, for votes and bulletins, and pushing those took 0.5 s more. Both grow with the number of blocks, and with no delay between keepers blocks are many and small. Fewer blocks were not tried.
+
+A later profile covered the 5 s from the seal, once for each build, on eight busy cores. It is flat. Keepers took 10.6 s of CPU in version 6 and 9.9 s now, and hosts 5.4 and 6.4 s.
+
+| what is new, or doubled | CPU, ms |
+| --- | --- |
+| hosts: reading and checking pushed bulletins | 490 |
+| hosts: checking the acknowledgements of an opening and a ballot | 230 |
+| hosts: asking two keepers for the seat, and comparing | 410 |
+| keepers: checking votes, beyond Raft's signatures | 190 |
+| keepers: signing bulletins, proving posts, and pushing | 260, 170, 270 |
+
+No item is over 3% of the whole, and each is what lets a host do without one keeper's word. In version 6 the seat came with the news. Now the news comes first, and the seat takes a further round trip of all hosts at once, before any can open. The seat cannot be pushed with the bulletin, which is the same for all. Nothing was changed.
+
+## The release
+
+RELEASE
