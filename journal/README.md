@@ -293,5 +293,6 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [Rules 5](rules-5.md) | Signed batches, stripes, a clock of heartbeats and pay for late votes: the drafts that lost, and the room left. |
 | [The step to version 5](version-5-step.md) | Old rules are frozen. A majority of keepers close the open epoch, and recall what was forgotten. |
 | [Version 5 against version 4](version-5-measured.md) | A module's verdict is 15 times sooner, and `checks.toml` up to a tenth slower. A flood, and every command's time. |
+| [Every command of version 7](commands-of-version-7.md) | The time of each command and endpoint, with 100 and 100,000 hosts. |
 | [The figures of versions 5 and 6](figures-of-versions-5-and-6.md) | What the docs gave until version 7, with the goals that version 5 missed. |
 | [The figures of versions 3 and 4](figures-of-versions-3-and-4.md) | What the docs gave until version 5, with the methods. |

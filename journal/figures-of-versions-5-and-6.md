@@ -103,3 +103,34 @@ With `--month`, on the busy machine, one keeper added up a month of 4,000 hosts 
 With `--weights`, on the idle machine, a proof of one weight among 100,000 had 1.8 KB. It took [3 to 5 ms](proven-weights.md#measured), or up to 0.14 s from a bucket 30 ms away.
 
 With `--books` and five keepers, `assay follow` verified an epoch of 100,000 hosts in [3.7 to 4.2 s](feed.md), or up to 9.9 s just after they all started.
+
+## Early builds of version 7
+
+The docs had these too, before the release.
+
+### With quick hosts
+
+`bench/bad-day/play.py --window 300` on the idle machine: 2,000 hosts, the heaviest quarter silent, and two of five one-core keepers killed at the seed. Keepers pay 1 ms a unit. Hosts take a shortcut, and their samples are added to the p99 at 1 ms each. [The journal](bonded-by-votes.md#what-each-change-gains) has the method's limits.
+
+| build | p99, s | keepers' CPU a claim, ms |
+| --- | --- | --- |
+| version 6, `f0e808ab` | 133, 117, 118 | 193, 168, 171 |
+| version 7, `78c64ff5` | 13.4, 12.1, 12.1 | 15.1, 12.9, 13.0 |
+| the same with `--keeper-runner --window 16` | 9.0, 9.4, 9.0 | 8.5, 9.4, 8.2 |
+
+### A crowd
+
+`bench/crowd/crowd.py` on the idle machine: 24,000 hosts work for a minute, with 8 cores for five keepers and 4 for eight relays. [The journal](a-crowd-at-the-servers.md#where-it-stands) has six keepers, and what holds each figure back.
+
+| | version 6, `f0e808ab` | version 7, `c70ebc0b` | goal |
+| --- | --- | --- | --- |
+| honest pay lost, % | 3.00, 3.19, 1.81 | 0.17, 0.24, 0.16 | under 0.1 |
+| by the worst host, % | 15.1, 9.1, 8.3 | 1.4, 1.6, 1.4 | under 1 |
+| paid, millions | 949, 947, 960 | 977, 976, 977 | more |
+| end of work to final, p99, s | 7.8, 8.7, 6.8 | 6.2, 6.5, 6.1 | a third |
+| keepers' CPU a host, ms | 7.9, 8.0, 7.3 | 5.9, 5.8, 5.6 | half |
+| relays' CPU a host, ms | 6.9, 6.2, 6.1 | 3.3, 3.4, 3.1 | a fifth |
+
+At `ea6acff5`, in two runs with `--validation 20`, they lost 0.17 and 0.14%, and the worst host 0.6 and 0.4%. Relays took 2.5 and 2.3 ms a host.
+
+One core pushes a bulletin to 114,000, 84,000 and 150,000 streams a second (`go test ./internal/serve -run NONE -bench Pushing -cpu 1`).

@@ -48,7 +48,7 @@ Orders are kept for good, and at first each machine gave its owner 4 free ones i
 
 | for one fee | kept for good |
 | --- | --- |
-| a claim, with its opening and votes | 4.6 to 9.6 KB, once (from [a year's history](../docs/performance.md#a-years-history)) |
+| a claim, with its opening and votes | 4.6 to 9.6 KB, once (from [a year's history](figures-of-versions-5-and-6.md#a-years-history)) |
 | an adoption, at first | 720 bytes in every epoch. That passes a claim within 14 epochs, and comes to 12.6 MB in a year of 17,500. With 4,096 machines it is 52 GB. |
 | **an adoption or an order, now** | the order and its statement lines, once, and for an adoption one account |
 

@@ -68,7 +68,10 @@ and writes, and no processor time.
 | the same with a site lost | 160 ms | 165 ms |
 | the same when the leader's site dies just then | 500 ms of silence, and 6 trips | 999 ms |
 
-Each block takes two syncs in a row, where Raft's entry took one. Nothing has been timed on real machines yet.
+Each block takes two syncs in a row, where Raft's entry took one. [Another page](timing-the-record.md) has real keepers' times.
+
+**It is no smaller than what it replaced, and misses its goal of 5,500 lines.** At the release `engine` has 5,056 lines and `voting` 537, by `bench/lines`. Raft's `replica` had 6,900, but that included record time, the judging of lag and the seam. With those, which are `recordtime`, `pace` and `consensus`, the engine has 6,947.
+The rules of voting are a twelfth of that. The rest is what a liar, slow disks and thin links each need, and the simulation has a planted bug for most of it. So nothing was cut to meet the count.
 
 ## Wrong guesses
 

@@ -98,4 +98,20 @@ No item is over 3% of the whole, and each is what lets a host do without one kee
 
 ## The release
 
-RELEASE
+Three runs each on the idle machine, which was quiet. f0e808ab and 79a12944e ran in turns. CometBFT ran earlier, inside the keepers of e50910a20, and so with the first flight of 1,024.
+
+| | goal | 79a12944e, six keepers | f0e808ab, five | CometBFT, six |
+| --- | --- | --- | --- | --- |
+| a post at a far keeper, median | 130 | 127, 128, 127 | 166, 166, 166 | 318, 320, 321 |
+| the same with a site lost | 180 | 168, 167, 168 | 166, 166, 165 | it needs five of six |
+| the slowest of those | | 209, 209, 210 | 167, 167, 166 | |
+| 100,000 posts in a second | 1,500 | **1,283, 1,311, 1,329** | 1,609, 1,533, 1,464 | 2,824, 2,922, 2,851 |
+| all keepers' processor time for that | | 27,030, 28,740, 28,460 | 26,000, 21,950, 22,110 | 45,400, 48,350, 44,620 |
+| a frozen site: a client's longest wait | 1,000 | **940, 924, 962** | 1,319, 1,259, 1,302 | |
+| the same for a relay's post | | 973, 931, 963 | 1,440, 1,409, 1,459 | |
+| `kestrel` with five keepers and a validation of 8 s, p99 | no slower | **500, 480, 470** | 400, 420, 370 | 851, 961, 1,071 |
+
+The burst and the freeze now meet their goals. The freeze does so by under 80 ms, and missed it beside busy tenants, as above. **`kestrel` still misses, by 0.08 s.** The first working version, 428c9cc, took 3.26, 2.48 and 2.90 s for it, in turns with CometBFT and with e50910a20, which took 0.55, 0.51 and 0.61 s.
+`capacity.toml` was not played again since it [was level](short-pages-of-facts.md#what-is-left) at 5aba78d4.
+
+Two more scenarios ran at 87d9293e5, three times each. Other tenants held the machine up for 996, 361 and 29 core-seconds in those rounds. `module-checks.toml` took 9.75, 9.46 and 5.16 s, and keepers ran 72, 73 and 7% of the samples. `bench/flood` passed each time, with a flooded p99 of 2.05, 0.62 and 0.61 s.
