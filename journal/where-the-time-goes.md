@@ -452,6 +452,17 @@ That showed an older hole. A disputed spot sample had no secret samples, so two 
 
 That is **10.1 times sooner for a goal of 12, and a 13.7th of the CPU for a 15th.** The p99 alone is 13.9 times lower. With `--window 16` and all checks, on another such machine, the changes above took the number from 12.5, 12.9 and 12.3 s to 12.2, 11.6 and 11.7, at 2.0 ballots a host. Keepers are 99% busy, and three fifths of that is samples that the rules leave to them.
 
+With `--keepers 6` the same figure was 9.6, 9.6 and 9.9 s, and the CPU 12.6 to 13.2 ms. With `--benchmark nbody` it was 12.3, 12.8 and 12.8 s, and 13.6 to 14.2 ms. `f0e808ab` was not run with those flags, so they have no ratio.
+
+`module-checks.toml`, with its phases cut to 12, 15 and 2 s, is no slower. These are three runs each in turns, by `bench/one-machine/play.py`:
+
+| build | final, p99, s | keepers' share of the samples | keepers' CPU a host, ms |
+| --- | --- | --- | --- |
+| `f0e808ab` | 5.00, 4.83, 4.85 | 36 to 39% | 59 to 62 |
+| `79a12944e` | 4.60, 4.69, 4.60 | 73 to 83% | 81 to 89 |
+
+**Keepers ran twice as many samples.** So short a window ends their wait for votes after 3 s, while validators need 5, which is why both shares are high. We did not find which change doubles it, nor run the scenario's own window of 150 s.
+
 ## The released code
 
 ### The bad day, with the window of 600 s
