@@ -12,7 +12,7 @@ Lines of Go that are not blank, outside tests, frozen code, the lab, the benchma
 | | all | generated from the schema | written |
 | --- | --- | --- | --- |
 | version 6, `f0e808ab` | 122,802 | 18,696 | 104,106 |
-| version 7, `f570016d7` | 144,763 | 23,639 | 121,124 |
+| version 7, `79a12944e` | 145,430 | 23,511 | 121,919 |
 
 Raft counts in the first row, and not in the second: it is now frozen in `internal/legacy`, with 5,993 lines that still ship.
 
