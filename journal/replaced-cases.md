@@ -8,6 +8,8 @@ Of the other 31, 24 are outdated, one is a known issue, and six had [other cause
 
 ## Cases that fail today
 
+On the final code [two more failed](the-last-check.md#the-older-cases), and one of them is a new known issue.
+
 For each outdated case, that model made a copy with only the named step changed. All 24 copies pass, two of them only since those fixes. It also read each test against its case.
 It wrote the tests marked *new*, and nobody else has read them.
 

@@ -96,10 +96,10 @@ The engine that had passed 2,000 schedules was played on, with six keepers, a li
 | with the first mend | 24,000 | the same | 1, by the checker's fault |
 | e8959d5b9 | 82,000 | the same | 2 needless elections, and 1 by the checker's fault |
 | cd38cf1ce | 4,000 | 3,000,000 | none |
-| **87d9293e5, the release's engine** | **86,000** | 5,000,000 for 52,000, and 6,000,000 | **none** |
+| **87d9293e5, the release's engine** | **100,000** | 5,000,000 for 66,000, and 6,000,000 | **none** |
 
-**The goal of 100,000 on one build is missed by 14,000,** as the time ran out. The last build also played 500 schedules of each of the eleven settings, with no failure. As controls, 5, 3 and 7 keepers with a liar forked in 109, 134 and 124 of 500.
-Its 86,000 had 7.7 million confirmed entries, 250,000 old disks, 286,000 power cuts and 34,000 replacements. The slowest service after a storm took 52 s.
+The last build also played 500 schedules of each of the eleven settings, with no failure. As controls, 5, 3 and 7 keepers with a liar forked in 109, 134 and 124 of 500.
+Its first 86,000 had 7.7 million confirmed entries, 250,000 old disks, 286,000 power cuts and 34,000 replacements. The slowest service after a storm took 52 s.
 
 ### A liar and a keeper that is cut off
 

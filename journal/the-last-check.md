@@ -2,7 +2,7 @@
 
 The tester was a model that wrote none of the code. It listed the promises, recorded what clients sent and got back under load and faults, and judged that record with a checker of its own. The final runs were on 8dde25a05, after the last fix.
 
-**They lost no confirmed data and no honest bond.** Eleven of twelve runs passed, and the other failed by a mistake of the rig. Before the freeze, the tester found two ways in which one faulty keeper took hosts' whole pay. Both are fixed.
+**They lost no confirmed data and no honest bond.** Eleven of twelve runs passed, and the other failed by a mistake of the rig. Before the freeze, the tester found two ways in which one faulty keeper took hosts' whole pay. Both are fixed, but the second fix [broke an older case](#the-older-cases).
 
 ## The rig
 
@@ -108,3 +108,23 @@ One small find is left. In such a stall a host can log `the claim is accepted` w
 The tester also replayed six of [an earlier tester's seven finds](testers-of-version-7.md) on their fixes, once each, and all passed. The false standing at the seal passed again on 8dde25a05. The misled validator of a second committee was not replayed.
 
 Of 13 runs before the freeze, apart from the rollback, none lost data, money or a bond. They also showed five mistakes of the checker, which was mended before the final runs. It had not known that epoch 1 scales weights, that a returned payment is a credit, that a note must keep the pace, that an audit fails on a forger, and that a batch can be logged again in a later epoch.
+
+## The older cases
+
+All [cases](replaced-cases.md) were played once on 8dde25a05, beside the runs above and the soak, each on cores of its own. 320 of the 347 passed, 26 of the 27 older reproductions, and all 30 copies. Of the 28 failures, 24 are outdated, one is the known half-silent epoch, and one fails by chance. **Two were new.**
+
+**The last fix broke one.** In `ready_keepers_that_cannot_store_openings_keep_their_hosts`, five keepers reach their leader but not each other. The record goes on, and only the leader serves. All 20 hosts lost the epoch, in both runs. Since a7a4bcb85, a host takes no lone keeper's word among four or more, which is what stops a liar from steering it in an outage.
+
+| what a host takes | this case | a liar, beside a lost site |
+| --- | --- | --- |
+| no lone word, as released | fails | full pay |
+| a lone word, as before a7a4bcb85 | passes | takes 70 to 100% of the pay |
+| a lone word while bulletins come on time | fails: the hosts never begin to follow | not played |
+
+Both other ways are in [a patch](../experiments/lone-word/lone-word.patch). Going back would only swap one loss of pay for another, and would leave the released code unchecked. So the code stayed, and this is `TestKnownIssueAHostThatOnlyOneKeeperServesEarnsNothing`. The cause is that a standing has no signature. If two keepers signed it, as they sign bulletins, one keeper could carry it, and both cases might pass.
+
+**`briefs_flood_costs_honest_pay`** wants all 2,000 claims to pass by vote. It had 1,677, and 1,651 in a second run beside other work. No claim was abandoned, and no host was paid short. A third run, on freer cores, had all 2,000. We did not trace the difference.
+
+## The soak
+
+`assay soak` played seeds 1 to 100 on 8dde25a05, in three pieces, with up to 14 schedules at once on 8 cores. **99 passed.** Seed 44 broke no promise, but 5 of 423 honest claims were refused. All keepers had been cut off for 6 s just before the seal, the work began again, and most claims came in its last second. It passed when it was played again by itself. Starved cores are the likely cause, but that was not shown.
