@@ -27,7 +27,7 @@ const cases: [exports: string, audit: string, network: string, ...flags: string[
   ["cheats/exports", "cheats/audit.json", "cheats/network.json"],
 ];
 
-for (const format of [...FIXTURES.keys(), 5, 6]) {
+for (const format of [...FIXTURES.keys(), 5, 6, 7]) {
   const stored = join(folder, `format-${format}`);
   for (const archive of ["answers.zip", "cheats.zip", "backup.zip"]) unpackReleased(format, archive, stored);
   for (const [exports, audit, network, ...flags] of cases) {

@@ -35,7 +35,7 @@ const (
 	// looksAStep is how often a step looks whether they have kept up. That asks them nothing, while a status can take a second.
 	looksAStep = 50
 	// lastKeeper is the highest ID in any fixture.
-	lastKeeper = 7
+	lastKeeper = 8
 )
 
 // scores holds what each running host of the fixtures works to.

@@ -25,10 +25,19 @@ import (
 
 var exportsDir = flag.String("exports", "", "keep each upgraded network's exports under this `folder`")
 
-// phases gives the phase in which each fixture was stopped. Format 1 has only those that are named after theirs.
+// phases gives the phase in which each fixture was stopped.
 var phases = map[string]string{
 	"waiting": "waiting", "challenge": "challenge", "work": "work", "sealed": "sealed",
 	"validation": "validation", "voting": "validation", "escalation": "escalation", "undecided": "escalation",
+}
+
+// isRecorded says whether a format has one of phases. Format 1 has only those that are named after theirs,
+// and nothing holds keepers of version 7 in the two brief phases.
+func isRecorded(format uint32, fixture string) bool {
+	if format == protocol.Version1 {
+		return fixture == phases[fixture]
+	}
+	return format < protocol.Version7 || fixture != "challenge" && fixture != "sealed"
 }
 
 // room has a place for each network that runs beside the others. These mostly wait, so t.Parallel's limit of one a core
@@ -50,7 +59,7 @@ func TestAnOpenEpochFinishesAfterAnUpgrade(t *testing.T) {
 		var networks sync.WaitGroup
 		defer networks.Wait()
 		for fixture := range phases {
-			if format == protocol.Version1 && fixture != phases[fixture] {
+			if !isRecorded(format, fixture) {
 				continue
 			}
 			// The short stop leaves an epoch in its phase, and the long one outlasts every window.

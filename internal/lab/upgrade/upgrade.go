@@ -15,7 +15,7 @@ import (
 var fixtures embed.FS
 
 // Formats are the released formats, each of which has a folder of fixtures.
-var Formats = []uint32{1, 2, 3, 4, 5, 6}
+var Formats = []uint32{1, 2, 3, 4, 5, 6, 7}
 
 // Unpack writes a fixture into a new folder, which lasts as long as the test.
 func Unpack(t testing.TB, format uint32, fixture string) string {

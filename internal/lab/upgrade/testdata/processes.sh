@@ -70,3 +70,17 @@ return_shares() {
 	compgen -G 'net/keeper-1/keys/hidden-*' >/dev/null || return 0
 	for file in net/keeper-*/keys/hidden-*; do mv "$file" "${file/hidden-/}"; done
 }
+
+# invite has a new keeper wait for the operator, and sets invitation.
+invite() {
+	start "init-$1" keeper init --dir "net/keeper-$1" "127.0.0.1:$2" >"invitation-$1"
+	until invitation=$(grep -oE '[^ ]+@[0-9.:]+' "invitation-$1"); do sleep 0.1; done
+}
+
+# settle lets the held epoch run, holds the next, and keeps its export in seen/.
+settle() {
+	"$assay" release >/dev/null
+	"$assay" hold --epoch $(($1 + 1)) >/dev/null
+	await ".number == \"$(($1 + 1))\""
+	"$assay" export --epoch "$1" --out "seen/epoch-$1" --without-openings >/dev/null
+}

@@ -21,19 +21,6 @@ pids[store]=$!
 export AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=test
 keeper_flags=(--backup "$work/backup" --bucket "s3://assay/epochs?endpoint=http://127.0.0.1:$((port + 12))" --keep-epochs 1 --keep-openings 1)
 
-# invite has a new keeper wait for the operator, and sets invitation.
-invite() {
-	start "init-$1" keeper init --dir "net/keeper-$1" "127.0.0.1:$2" >"invitation-$1"
-	until invitation=$(grep -oE '[^ ]+@[0-9.:]+' "invitation-$1"); do sleep 0.1; done
-}
-
-settle() {
-	"$assay" release >/dev/null
-	"$assay" hold --epoch $(($1 + 1)) >/dev/null
-	await ".number == \"$(($1 + 1))\""
-	"$assay" export --epoch "$1" --out "seen/epoch-$1" --without-openings >/dev/null
-}
-
 start_keepers 1 2 3
 start_hosts
 "$assay" status --wait 60s >/dev/null

@@ -90,13 +90,7 @@ pack answers answers
 pack backup backup
 rm -r answers backup seen
 
-begin challenge
-hide_shares 1 2 3
-"$assay" release >/dev/null
-await '.phase == "PHASE_CHALLENGE"'
-freeze challenge
-
-# In the rest, erin stops once it has claimed, so its claim is unopened.
+# Erin stops once it has claimed, so its claim is unopened.
 claim() {
 	begin "$1"
 	"$assay" release >/dev/null
@@ -107,11 +101,20 @@ claim() {
 claim work
 freeze work
 
-claim sealed
-sleep 2 # or keepers that stop before they have logged that they told the challenge would restart the work
-hide_shares 1 2 3
-await '.phase == "PHASE_SEALED"'
-freeze sealed
+# Keepers of version 7 make a missing share again from the record, so nothing holds them in these two phases.
+if ((format < 7)); then
+	begin challenge
+	hide_shares 1 2 3
+	"$assay" release >/dev/null
+	await '.phase == "PHASE_CHALLENGE"'
+	freeze challenge
+
+	claim sealed
+	sleep 2 # or keepers that stop before they have logged that they told the challenge would restart the work
+	hide_shares 1 2 3
+	await '.phase == "PHASE_SEALED"'
+	freeze sealed
+fi
 
 claim validation
 await '.counts.passed == 4'
