@@ -25,6 +25,8 @@ type Operator struct {
 	Courier signing.Courier
 	// Cautious makes Transfer, Activate, RetireClass, ForgetBackup, ChangeKeepers and SendSigned refuse likely slips, with ErrNeedsForce.
 	Cautious bool
+	// Safeguards are those that a new debit must have.
+	Safeguards []Safeguard
 	// Paying marks debits as payouts, which are meant to take earnings.
 	Paying bool
 	// Class is the one whose settings it changes and reviews.
