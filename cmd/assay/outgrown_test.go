@@ -194,6 +194,8 @@ func TestStatusFailsOnTwoHistories(t *testing.T) {
 		forked        bool
 	}{
 		"an old disk serves":      {report(1, 1, true, 1), report(2, 3, true, 1, 2, 3), true},
+		"an old pair serves":      {report(1, 2, true, 1, 2), report(3, 6, true, 1, 2, 3, 4, 5, 6), true},
+		"one of a pair lags":      {report(1, 2, true, 1, 2), report(2, 3, true, 1, 2), false},
 		"it stops the other":      {report(1, 1, true, 1), report(2, 2, false, 1, 2), true},
 		"it waits to be mended":   {report(1, 1, false, 1), report(2, 3, true, 1, 2, 3), false},
 		"the second is joining":   {report(1, 1, true, 1), report(2, 2, true, 1), false},
@@ -216,4 +218,49 @@ func TestTheFirstKeeperIsRefilledFromAnEmptyDiskAndItsFirstNetworkFile(t *testin
 		t.Fatalf("it ended with: %v", err)
 	}
 	o.expectRefill(t)
+}
+
+func TestTheOldMachinesOfAPairStopOnceTheyAreReached(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	pair, isOld := []uint64{1, 2}, false
+	oldKeys, oldData := map[uint64]string{1: t.TempDir(), 2: t.TempDir()}, map[uint64]*memdisk.Disk{}
+	c := keepertest.New(t, keepertest.Options{Keepers: 2, Configure: func(id uint64, config *keeper.Config) {
+		if isOld && oldData[id] != nil {
+			config.Data, config.Keys = oldData[id], keys.Folder(oldKeys[id])
+		}
+	}})
+	for _, id := range pair {
+		c.Stop(id)
+		oldData[id] = c.Disk(id).Clone()
+		noError(t, os.CopyFS(oldKeys[id], os.DirFS(string(c.Layout.Keys(id)))))
+		c.Start(id)
+	}
+	for id := uint64(3); id <= 4; id++ {
+		c.Leader()
+		c.Change(0, id)
+		c.Start(id)
+		c.Until("it has joined", func() bool { return len(c.Leader().GetMembers()) == int(id) })
+	}
+	for id := uint64(3); id <= 4; id++ {
+		c.Until("it has the certificate", func() bool { return len(c.Status(id).GetMembers()) == 4 && c.Status(id).GetOrdered() == nil })
+	}
+	for id := uint64(1); id <= 4; id++ {
+		c.Stop(id)
+	}
+	isOld = true
+	c.Start(1)
+	c.Start(2)
+	c.Until("they serve as a pair", func() bool { return c.Status(1).GetReady() && c.Status(2).GetReady() })
+	c.Start(3)
+	c.Start(4)
+	// The first to stop leaves the other without a quorum, which then admits the newcomers and meets their history.
+	for _, id := range pair {
+		if err := c.Halt(id); !errors.Is(err, setup.ErrOutgrown) && !errors.Is(err, engine.ErrForked) {
+			t.Errorf("keeper %d ended with: %v", id, err)
+		}
+		if _, err := keeper.Open(c.Config(id)); !errors.Is(err, setup.ErrOutgrown) && !strings.Contains(fmt.Sprint(err), "two histories") {
+			t.Errorf("its next start gives: %v", err)
+		}
+	}
 }

@@ -109,17 +109,19 @@ func allWell(status *pb.NetworkStatus) bool {
 	})
 }
 
-// checkOneHistory fails if a keeper serves as the only voter, while another votes under a later roster.
+// checkOneHistory fails if a keeper serves as one of one or two voters, while another that is none of those votes under a later roster.
+// So few cannot change without each of them, and so one that merely lags has that roster too.
 func checkOneHistory(status *pb.NetworkStatus) error {
 	disks := disksOf(status)
-	for _, lone := range disks {
-		if !client.Serves(lone) || !slices.Equal(lone.GetMembers(), []uint64{lone.GetKeeper()}) {
+	for _, few := range disks {
+		if !client.Serves(few) || len(few.GetMembers()) > 2 || !slices.Contains(few.GetMembers(), few.GetKeeper()) {
 			continue
 		}
 		for _, other := range disks {
-			if other.GetRoster().GetGeneration() > lone.GetRoster().GetGeneration() && slices.Contains(other.GetMembers(), other.GetKeeper()) {
-				return fmt.Errorf("there are two histories: keeper %d serves alone from a disk that is from before keeper %d joined; "+
-					"stop it, and start it with an empty data folder and the present network file", lone.GetKeeper(), other.GetKeeper())
+			votesApart := slices.Contains(other.GetMembers(), other.GetKeeper()) && !slices.Contains(few.GetMembers(), other.GetKeeper())
+			if votesApart && other.GetRoster().GetGeneration() > few.GetRoster().GetGeneration() {
+				return fmt.Errorf("there are two histories: keeper %d serves from a disk that is from before keeper %d joined; "+
+					"stop it, and start it with an empty data folder and the present network file", few.GetKeeper(), other.GetKeeper())
 			}
 		}
 	}

@@ -39,6 +39,7 @@ var (
 var (
 	ErrTooLarge  = errors.New("a proposal may have at most 8 MiB")
 	ErrEmptyDisk = errors.New("this keeper's disk holds no whole record to vouch for")
+	ErrOldDisk   = errors.New("this keeper's disk is an old copy: it ends before a change of keepers that this keeper has known")
 )
 
 // ErrNotFilled means that a log has been given no snapshot yet, not even the first.
@@ -58,8 +59,10 @@ type Config struct {
 	// Log is not to be written by anyone else while it runs.
 	Log     *wal.Log
 	Machine Machine
-	// Data is the folder in which Raft keeps what the others have attested.
+	// Data is the folder for the log's small files.
 	Data disk.FS
+	// Floor holds the latest roster that this keeper has known. It must lie outside the data folder, and be of this network alone.
+	Floor File
 	// ReadAhead, if set, does the part of the Machine's work on an entry that need not wait
 	// for earlier ones. It runs beside Apply and Restore, and on several entries at once.
 	ReadAhead func(Entry) any

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/consensus/peer"
 	"kestrelgrid.example/assay/internal/keeper/evidence"
 	"kestrelgrid.example/assay/internal/keeper/signer"
@@ -44,6 +45,9 @@ func (k *Keeper) openBulletins() {
 // reportContradiction halts the keeper if the others have another entry in its log's place. If they only
 // make something else of the same entry, a release has a bug, and to halt for that could stop all keepers.
 func (k *Keeper) reportContradiction(c bulletins.Contradiction) {
+	if c.Others.GetGeneration() < c.Own.GetGeneration() {
+		return // an old roster can sign anything, and those who follow it are the ones to stop
+	}
 	others := []uint64{c.Others.GetSignatures()[0].GetKeeper(), c.Others.GetSignatures()[1].GetKeeper()}
 	k.evidence.Add(k.ID(), evidence.Contradicted, func() []byte {
 		k.log.Error("two keepers have signed another outcome of an entry than this one", "index", c.Own.GetIndex(), "keepers", others)
@@ -51,7 +55,7 @@ func (k *Keeper) reportContradiction(c bulletins.Contradiction) {
 		return proof
 	})
 	if c.Own.GetStamp() != c.Others.GetStamp() {
-		k.health.Halt(fmt.Errorf("the record has forked: keepers %v have signed another entry %d than this keeper has", others, c.Own.GetIndex()))
+		k.health.Halt(fmt.Errorf("%w: keepers %v have signed another entry %d than this keeper has", engine.ErrForked, others, c.Own.GetIndex()))
 	}
 }
 

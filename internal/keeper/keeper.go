@@ -280,9 +280,13 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	if err != nil {
 		return err
 	}
+	floor, err := k.floorFile()
+	if err != nil {
+		return err
+	}
 	k.latest = latest.New(k.ID(), k.core)
 	k.replica, err = k.config.newReplica(consensus.Config{
-		ID: k.ID(), Members: members.Named(k.ID(), k.config.Network, k.config.Keys), Log: data.Log, Machine: machine{k}, Data: k.config.Data,
+		ID: k.ID(), Members: members.Named(k.ID(), k.config.Network, k.config.Keys), Log: data.Log, Machine: machine{k}, Data: k.config.Data, Floor: floor,
 		Send: func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
 		Keys: replicaKeys{k}, ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
 		Forkers: k.evidence.Named(evidence.TwoHistories), OnFork: k.reportFork,

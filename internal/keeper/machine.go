@@ -3,12 +3,14 @@ package keeper
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/keeper/evidence"
@@ -90,8 +92,14 @@ func (m machine) Prepare(ctx context.Context, from uint64, snapshot []byte) erro
 	defer m.archiving.Unlock()
 	m.log.Info("copying settled epochs", "from", from, "through", checkpoint.GetEpoch()-1)
 	err = m.mender.Fill(ctx, from, checkpoint)
+	if foreign, is := errors.AsType[epochs.ForeignError](err); is && !foreign.OtherNetwork {
+		err = fmt.Errorf("%w: %w", engine.ErrForked, err)
+	}
+	if own := m.core.View(); err == nil && m.mender.Contradicts(ctx, own) {
+		err = fmt.Errorf("%w: the history behind keeper %d's snapshot lacks this keeper's entry %d", engine.ErrForked, from, own.Index())
+	}
 	// No further try, from any keeper, can end otherwise.
-	if errors.Is(err, archive.ErrCannotStore) || epochs.IsForeign(err) {
+	if errors.Is(err, archive.ErrCannotStore) || errors.Is(err, engine.ErrForked) || epochs.IsForeign(err) {
 		m.health.Halt(err)
 	}
 	return err

@@ -2,12 +2,14 @@ package keeper
 
 import (
 	"context"
+	"fmt"
 
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/keeper/core"
 	"kestrelgrid.example/assay/internal/keeper/members"
 	"kestrelgrid.example/assay/internal/legacy/handover"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -41,6 +43,12 @@ func NewReplica(config consensus.Config) (Replica, error) {
 		return handover.NewRunner(config)
 	}
 	return engine.NewRunner(config)
+}
+
+// floorFile is in the key folder, which is not wiped or put back with the data. It is named for the network, since keys can found another.
+func (k *Keeper) floorFile() (consensus.File, error) {
+	folder, err := disk.OS(string(k.config.Keys))
+	return consensus.File{Dir: folder, Name: fmt.Sprintf("floor.%.8x", k.signer.Network)}, err
 }
 
 // Members returns the log's members that follow from the entries applied so far.

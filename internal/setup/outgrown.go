@@ -11,7 +11,7 @@ import (
 // outgrownFile marks a data folder that must not be used again.
 const outgrownFile = "outgrown"
 
-// ErrOutgrown is why a keeper stops, and does not start, on a copy from the time when it was alone.
+// ErrOutgrown is why a keeper stops, and does not start, on a copy of its whole machine from before other keepers joined.
 var ErrOutgrown = errors.New("this data folder is a copy from before other keepers joined, and may hold a record of its own; " +
 	"move it aside and start again with the present network file, and the other keepers will refill this one")
 

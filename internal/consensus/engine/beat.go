@@ -47,6 +47,8 @@ func (n *Node) addProofs(b *Beat, to *link) {
 	switch {
 	case n.disputes(to):
 		b.CommitProof = n.commitOf(n.eras[int(n.ticks/beatTicks)%len(n.eras)].Number)
+	case n.isBelowFloor() && theirs.Generation+1 == n.floor.Number:
+		b.CommitProof = n.floor.OpenedBy // guard: pass-on-floor
 	case theirs.Generation < s.Generation.Number || theirs.Commit.Below(b.Commit):
 		b.CommitProof = n.commitOf(theirs.Generation) // guard: pass-on-commit
 	}
@@ -94,8 +96,9 @@ func (n *Node) takeBeat(from *link, b *Beat) {
 		return
 	}
 	n.compactIfSealed()
+	n.renewSeals(from)
 	n.compareHistories(from)
-	n.takeCommit(b.CommitProof)
+	n.takeCommit(from, b.CommitProof)
 	n.catchUp() // it may start the beat's generation
 	// A keeper that has missed generations gets each commit, and asks for its chain, without waiting for a tick.
 	if own := n.state.Generation.Number; b.Generation != own {

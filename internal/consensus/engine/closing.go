@@ -59,6 +59,9 @@ func (n *Node) Vouch() error {
 	if n.self.standing == Empty {
 		return consensus.ErrEmptyDisk
 	}
+	if n.isBelowFloor() {
+		return consensus.ErrOldDisk
+	}
 	n.self.standing, n.beatsDue = max(n.self.standing, Vouched), true
 	n.cfg.Logger.Warn("this disk is vouched for")
 	return nil
@@ -174,6 +177,9 @@ func (n *Node) firstLeaderOf(roster []uint64) uint64 {
 // wouldBeAloneUnsure reports whether a roster leaves this keeper alone while its disk may be old. It may then have been
 // alone already, and no other keeper could tell it what it has committed since. So it goes there only once it is vouched for.
 func (n *Node) wouldBeAloneUnsure(roster []uint64) bool {
+	if n.isBelowFloor() && len(n.floor.Roster) > 1 {
+		return false // it only passes through
+	}
 	alone := n.self.standing == Restarted && slices.Equal(roster, []uint64{n.cfg.ID}) && !slices.Equal(roster, n.roster()) // guard: unsure-stays-in-company
 	n.closings.needsVouch = n.closings.needsVouch || alone
 	return alone

@@ -45,9 +45,9 @@ const (
 )
 
 type fetching struct {
-	// commit leads to the block that proof commits, and base to the view's base. Either may be nil.
-	commit, base *path
-	proof        voting.Certificate
+	// commit leads to the block that proof commits, base to the view's base, and floor to the floor's root. Each may be nil.
+	commit, base, floor *path
+	proof               voting.Certificate
 	// items have come outside the pool, and are not in the chain yet.
 	items map[voting.Digest]Item
 	bytes int
@@ -185,6 +185,9 @@ func (n *Node) isFetchingWell() bool { return n.ticks-n.fetching.committedTick <
 
 // nextAsk returns what the node lacks most, if anything, and the size of those items.
 func (n *Node) nextAsk() (ask Ask, size uint64, lacks bool) {
+	if p := n.fetching.floor; p != nil && n.trace(p) == untraced {
+		return Ask{After: n.committed, Through: p.parent}, 0, true
+	}
 	var stretches []stretch
 	for _, p := range []*path{n.fetching.commit, n.fetching.base} {
 		if p == nil {
@@ -303,7 +306,7 @@ func (n *Node) askAgainIfEager() {
 		return
 	}
 	f.eager = false
-	if f.open || f.commit == nil && f.base == nil {
+	if f.open || f.commit == nil && f.base == nil && f.floor == nil {
 		return
 	}
 	if ask, _, lacks := n.nextAsk(); lacks {
@@ -357,7 +360,7 @@ func (f *fetching) takeLinks(m *Answer) (full bool) {
 		return false
 	}
 	s := newStretch(m.Parent, m.Links)
-	for _, p := range []*path{f.commit, f.base} {
+	for _, p := range []*path{f.commit, f.base, f.floor} {
 		if p != nil && p.parent == s.end() { // guard: links-lead-to-certificate
 			p.prepend(s)
 			f.takeItems(m.Items, []voting.Digest{m.Links[len(m.Links)-1].Item})

@@ -76,21 +76,22 @@ func (n *Node) isForeign(p voting.Point) bool {
 // disputes reports whether a keeper says that it has committed another history.
 func (n *Node) disputes(l *link) bool { return n.isForeign(l.beat.Shared) }
 
-// isStray reports whether a keeper takes itself for the only voter, though the roster here is another. Beside a dispute, that is
-// a lone keeper's old disk that has gone on by itself. It is the one to stop, and is no witness even in a pair.
+// isStray reports whether a keeper takes itself for one of one or two voters, though there are more here. Beside a dispute, that is a
+// whole machine that was put back, floor and all, and has gone on under its old roster. It is the one to stop, and is no witness even in a pair.
 func (n *Node) isStray(l *link) bool {
-	return slices.Equal(l.beat.Runs, []uint64{l.run}) && !slices.Equal(n.roster(), []uint64{l.id})
+	voters := len(l.beat.Runs)
+	return voters <= 2 && voters < len(n.latestGeneration().Roster) && slices.Contains(l.beat.Runs, l.run) // guard: stray-is-no-witness
 }
 
 // compareHistories halts the node if a sound keeper has committed another history, or any keeper proves one.
 func (n *Node) compareHistories(from *link) {
-	if !n.disputes(from) {
+	if !n.disputes(from) || n.wantsSecondWord(from) {
 		return
 	}
 	proof := from.beat.CommitProof
 	for _, e := range n.eras {
-		if len(e.Roster) == 1 && !slices.Equal(e.Roster, n.roster()) {
-			continue // a keeper that was once alone can sign another commit of that time whenever it likes
+		if e.Number < n.floor.Number { // guard: old-roster-halts-nobody
+			continue
 		}
 		head := e.HeadOf(proof)
 		passesClosing := len(e.closedBy) > 0 && head.Index > e.HeadOf(e.closedBy).Index
@@ -101,8 +102,11 @@ func (n *Node) compareHistories(from *link) {
 			n.haltOnFork(e.Generation, proof)
 		}
 	}
-	witnesses := slices.DeleteFunc(slices.Clone(n.roster()), func(id uint64) bool { return !n.disputes(n.link(id)) || n.isStray(n.link(id)) })
-	if len(witnesses) >= n.state.Generation.Witnesses() { // guard: halt-on-two-words
+	g := n.latestGeneration()
+	witnesses := slices.DeleteFunc(slices.Clone(g.Roster), func(id uint64) bool { return !n.disputes(n.link(id)) || n.isStray(n.link(id)) })
+	// A newcomer may only be passing through a pair's generation.
+	mayBeOutgrown := n.self.standing < Vouched && len(n.cfg.Members) > 2 && len(witnesses) < 2 // guard: old-pair-is-no-witness
+	if len(witnesses) >= g.Witnesses() && !mayBeOutgrown {                                     // guard: halt-on-two-words
 		n.halt(fmt.Errorf("%w: keepers %v have others than this one's entries up to %d", ErrForked, witnesses, n.committed))
 	}
 }

@@ -104,10 +104,14 @@ func (n *Node) hearsQuorum() bool { return n.hearsQuorumOf(func(*link) bool { re
 
 // reachesQuorum reports whether this keeper hears a quorum, or hears a keeper that says it does.
 func (n *Node) reachesQuorum() bool {
-	return n.hearsQuorum() || n.count(n.roster(), func(l *link) bool { return n.isRecent(l) && l.beat.HearsQuorum }) > 0
+	saysSo := func(l *link) bool { return n.isRecent(l) && l.beat.HearsQuorum }
+	return n.hearsQuorum() || !n.isBelowFloor() && n.count(n.roster(), saysSo) > 0
 }
 
 func (n *Node) hearsQuorumOf(fits func(*link) bool) bool {
+	if n.isBelowFloor() {
+		return false
+	}
 	g := n.state.Generation
 	from := func(least Standing) int {
 		return n.count(g.Roster, func(l *link) bool { return n.isLive(l) && l.standing >= least && fits(l) })

@@ -5,6 +5,7 @@
 // Keepers send their batches to all (pool.go). The leader orders them into blocks (lead.go), which the
 // others check (follow.go) and vote on (votes.go). They replace a leader that fails them (views.go),
 // pull what they lack (fetch.go, snapshot.go), and change or rejoin by closing a generation (closing.go).
+// None goes back to a roster before the latest that it has known (floor.go).
 //
 // A [Node] holds all the logic and has no goroutine, clock or socket, so it
 // runs unchanged in a simulation. A [Runner] drives one in a real process.
@@ -22,6 +23,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pace"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
 	"kestrelgrid.example/assay/internal/consensus/voting"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 )
 
@@ -39,6 +41,9 @@ type NodeConfig struct {
 	Keys    consensus.Keys
 	Log     *wal.Log
 	Clock   recordtime.Clock
+	// Data and Floor are as in consensus.Config.
+	Data  disk.FS
+	Floor consensus.File
 	// ProofsStalled, if set, reports whether too few keepers answer for this one to store a proof. It must not block.
 	ProofsStalled func() bool
 	// LaterVoters, if set, gives those of a roster that the operator has signed and the Machine has yet to reach, or nil. It must not block.
@@ -94,6 +99,8 @@ type Node struct {
 	owed  []voting.Statement
 	// whole is as Whole in Meta.
 	whole bool
+	// floor is as the latest write will leave it.
+	floor floor
 	// eras has each generation from the chain's base on.
 	eras  []era
 	chain chain
@@ -106,6 +113,7 @@ type Node struct {
 	writes, written uint64
 	unwrittenBytes  int
 	disk            consensus.DiskEnd
+	endNote         endNote
 
 	ballots   ballots
 	view      view
@@ -136,10 +144,8 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	}
 	n.self = n.link(cfg.ID)
 	n.self.run = n.rand.Uint64() | 1 // guard: run-is-new
-	if !cfg.Log.Empty() && cfg.Bequest == nil {
-		if err := n.load(); err != nil {
-			return nil, err
-		}
+	if err := n.open(); err != nil {
+		return nil, err
 	}
 	n.time = recordtime.New(cfg.ID, cfg.Clock, n.timeRecord, cfg.Logger)
 	n.enterGeneration()
@@ -150,7 +156,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 }
 
 func (n *Node) timeRecord() recordtime.Record {
-	return recordtime.Record{Voters: n.roster(), Stamp: n.chain.last().Stamp, Term: n.term(), Leader: n.viewLeader(), HeardTerm: n.heardTerm}
+	return recordtime.Record{Voters: n.latestGeneration().Roster, Stamp: n.chain.last().Stamp, Term: n.term(), Leader: n.viewLeader(), HeardTerm: n.heardTerm}
 }
 
 // Now is the best estimate of record time, in Unix milliseconds. It may be a little before the last stamp: if
@@ -167,7 +173,7 @@ func (n *Node) isFilled() bool { return len(n.roster()) > 0 }
 
 // isVoter reports whether this keeper takes part in its generation's votes.
 func (n *Node) isVoter() bool {
-	return n.state.Generation.Has(n.cfg.ID) && n.self.standing > Empty // guard: empty-signs-nothing
+	return n.state.Generation.Has(n.cfg.ID) && !n.isBelowFloor() && n.self.standing > Empty // guard: empty-signs-nothing
 }
 
 // halt stops the node for good, unless the reason is nil.
@@ -182,6 +188,7 @@ func (n *Node) halt(reason error) {
 // After an error the node has halted and must not be used.
 func (n *Node) Output() (Output, error) { // guard: node-output
 	if n.err == nil && n.isFilled() {
+		n.traceFloor()
 		n.castVotes()
 		n.catchUp()
 		n.beginView()

@@ -87,7 +87,7 @@ func NewSuccessor(cfg consensus.Config, raft Predecessor) (*Runner, error) {
 		writes: wake.NewQueue[Write](), tasks: wake.NewQueue[Task](), transfers: wake.NewQueue[*Transfer](),
 	}
 	nodeConfig := NodeConfig{
-		ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, Logger: cfg.Logger, Bequest: raft.Bequest,
+		ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, Data: cfg.Data, Floor: cfg.Floor, Logger: cfg.Logger, Bequest: raft.Bequest,
 		ProofsStalled: cfg.ProofsStalled, LaterVoters: cfg.LaterVoters, Forkers: cfg.Forkers, OnFork: cfg.OnFork,
 		Clock: func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() },
 	}

@@ -53,6 +53,8 @@ type snapshots struct {
 	// stored is the index of the one in the log. seal is of the latest, stored or not.
 	stored uint64
 	seal   Seal
+	// storedSeals are those in the log.
+	storedSeals []Seal
 	// A compaction waits for its entry to be reported as applied, and then, as next, for a second seal.
 	index uint64
 	state []byte
@@ -68,11 +70,13 @@ type snapshots struct {
 	failure            error // why the last one was not installed
 }
 
-func (n *Node) sealSnapshot(s *Snapshot) {
-	seal := Seal{Keeper: n.cfg.ID, Hash: s.Hash()}
-	copy(seal.Signature[:], n.cfg.Keys.Sign(seal.Hash[:]))
-	n.snapshots.seal, n.beatsDue = seal, true
+func (n *Node) sealOf(hash voting.Digest) Seal {
+	seal := Seal{Keeper: n.cfg.ID, Hash: hash}
+	copy(seal.Signature[:], n.cfg.Keys.Sign(hash[:]))
+	return seal
 }
+
+func (n *Node) sealSnapshot(s *Snapshot) { n.snapshots.seal, n.beatsDue = n.sealOf(s.Hash()), true }
 
 // findSeals returns up to two keepers' seals of a hash, from those given and from the beats.
 // Only keepers that may still take part count, since the key of one that was replaced may be anybody's.
@@ -83,6 +87,9 @@ func (n *Node) findSeals(hash voting.Digest, given ...Seal) (seals []Seal) {
 	signers := append(n.peers(), n.self)
 	for _, s := range given {
 		if !slices.ContainsFunc(signers, func(l *link) bool { return l.id == s.Keeper }) { // guard: seal-is-a-members
+			continue
+		}
+		if s.Keeper != n.cfg.ID && n.floor.hasRetired(s.Keeper) { // guard: seal-is-not-retired
 			continue
 		}
 		isNew := len(seals) == 0 || len(seals) == 1 && seals[0].Keeper != s.Keeper
@@ -131,7 +138,32 @@ func (n *Node) compactIfSealed() {
 	n.chain.dropBefore(through)
 	n.eras = n.eras[n.eraAfter(through):]
 	n.persist(Write{compact: s.next, through: through})
-	s.stored, s.state, s.next = s.index, nil, nil
+	s.stored, s.storedSeals, s.state, s.next = s.index, s.next.Seals, nil, nil
+}
+
+// renewSeals stores the snapshot again with another voter's seal, unless it has one. A keeper that needs
+// it counts none of a keeper that has left, and in a pair nobody else could give it a second.
+func (n *Node) renewSeals(voter *link) {
+	s, g := &n.snapshots, n.state.Generation
+	if len(s.storedSeals) == 0 || voter.beat.Seal.Hash != s.storedSeals[0].Hash || !g.Has(voter.id) || !g.Has(n.cfg.ID) || n.written < n.writes {
+		return
+	}
+	isOthers := func(seal Seal) bool { return seal.Keeper != n.cfg.ID && g.Has(seal.Keeper) }
+	if slices.ContainsFunc(s.storedSeals, isOthers) { // guard: seals-are-renewed
+		return
+	}
+	seal := voter.beat.Seal
+	if seal.Keeper != voter.id || !n.cfg.Keys.Verify(seal.Keeper, seal.Hash[:], seal.Signature[:]) {
+		return
+	}
+	snapshot, err := readSnapshot(n.cfg.Log)
+	if err != nil {
+		n.halt(err)
+		return
+	}
+	snapshot.Seals = []Seal{n.sealOf(seal.Hash), seal}
+	s.storedSeals = snapshot.Seals
+	n.persist(Write{compact: snapshot, through: n.chain.base()})
 }
 
 // eraAfter finds the generation of the entry after an index, from the chain's base on.
@@ -228,12 +260,19 @@ func (n *Node) takeSnapshot(from *link, m *Snapshot) {
 	n.cfg.Logger.Info("receiving a snapshot", "from", from.id, "index", m.At.Index)
 }
 
-// isSoleSource reports whether no other keeper can have the record, as when a lone keeper is joined by others.
+// isSoleSource reports whether no other keeper can have the record, as when a lone keeper is joined by others,
+// or one of a pair has a disk that is empty or known to be old.
 func (n *Node) isSoleSource(source *link) bool {
-	if isLone := slices.Equal(n.knownVoters(), []uint64{source.id}); isLone || n.self.standing > Empty {
-		return isLone
+	if slices.Equal(n.knownVoters(), []uint64{source.id}) && !n.isBelowFloor() {
+		return !n.wantsSecondWord(source)
 	}
-	mayHaveIt := func(l *link) bool { return l != source && (l.run == 0 || l.standing > Empty) }
+	if n.self.standing > Empty && !n.isBelowFloor() {
+		return false
+	}
+	mayHaveIt := func(l *link) bool { return l != source && l != n.self && (l.run == 0 || l.standing > Empty) }
+	if n.floor.Has(n.cfg.ID) && n.count(n.floor.Roster, mayHaveIt) > 0 {
+		return false
+	}
 	return n.count(n.cfg.Members, mayHaveIt) == 0
 }
 
@@ -275,7 +314,7 @@ func (n *Node) install(s *Snapshot) {
 	}
 	n.startAt(s)
 	n.pool.clear()
-	n.fetching.commit, n.fetching.base = nil, nil
+	n.fetching.commit, n.fetching.base, n.fetching.floor = nil, nil, nil
 	n.fetching.open, n.fetching.failures, n.fetching.source = false, failures{}, n.snapshots.source // a faulty keeper may be dripping its answer to the last ask
 	if isLater {                                                                                    // guard: snapshot-keeps-state
 		n.state = voting.Start(s.Generation)
@@ -289,6 +328,6 @@ func (n *Node) install(s *Snapshot) {
 func (n *Node) startAt(s *Snapshot) {
 	n.chain, n.eras = newChain(s.At, s.Stamp), []era{{Generation: s.Generation}}
 	n.committed, n.applying.queued = s.At.Index, s.At.Index
-	n.snapshots = snapshots{stored: s.At.Index, source: n.snapshots.source, passedOver: n.snapshots.passedOver, transferring: n.snapshots.transferring}
+	n.snapshots = snapshots{stored: s.At.Index, storedSeals: s.Seals, source: n.snapshots.source, passedOver: n.snapshots.passedOver, transferring: n.snapshots.transferring}
 	n.sealSnapshot(s)
 }

@@ -35,7 +35,7 @@ func (n *Node) isRecovering() bool {
 func (n *Node) Status() consensus.Status {
 	s := consensus.Status{
 		ID: n.cfg.ID, Leader: n.Leader(), Term: n.term(), Commit: n.committed, Applied: n.applying.applied,
-		Members: n.roster(), Recovering: n.isRecovering(), Lagging: n.lag() != "", Disk: n.disk, PleadedAt: n.pleadedAt(),
+		Members: n.latestGeneration().Roster, Recovering: n.isRecovering(), Lagging: n.lag() != "", Disk: n.disk, PleadedAt: n.pleadedAt(),
 	}
 	if !n.isFilled() {
 		s.Members = slices.Sorted(slices.Values(n.cfg.Members))
@@ -93,14 +93,16 @@ func (n *Node) lag() string {
 
 func (n *Node) waiting(s consensus.Status) string {
 	switch {
-	case n.succeeds():
+	case n.succeeds() && !n.floor.isSet():
 		return n.waitingToSucceed()
 	case s.Lagging:
 		return n.lag()
-	case n.closings.needsVouch && n.self.standing == Restarted:
+	case n.closings.needsVouch && n.self.standing == Restarted && !n.isBelowFloor():
 		return "this keeper is to keep the record alone, and its disk is from before that; unless it is an old copy, vouch for it"
 	case s.Recovering && n.snapshots.failure != nil:
 		return fmt.Sprintf("this keeper cannot copy the history that it lacks: %v", n.snapshots.failure)
+	case n.isBelowFloor() && n.disk.Index > 0:
+		return n.waitingForFloor()
 	case !n.isFilled():
 		return "this keeper's disk is empty, and it waits for the others to fill it"
 	case s.Leader == n.cfg.ID && !n.time.Agreed():

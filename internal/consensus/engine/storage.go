@@ -106,11 +106,19 @@ type Write struct {
 	isQuick bool
 	// rejoins is set if the keeper is Current once the write is durable.
 	rejoins bool
+	// The small files are written before the log, if before is set, and after its sync.
+	before func() error
+	after  []func() error
 }
 
 // Persist makes writes durable, with one sync for all. It must be given a Node's writes in order, and may run beside the Node.
 func Persist(log *wal.Log, writes []Write) error {
 	for i, w := range writes {
+		if w.before != nil {
+			if err := w.before(); err != nil {
+				return err
+			}
+		}
 		if i+1 < len(writes) && len(w.entries) == 0 && w.install == nil && w.compact == nil {
 			continue // the next has a later meta blob
 		}
@@ -124,6 +132,13 @@ func Persist(log *wal.Log, writes []Write) error {
 	}
 	if err := sync(); err != nil { // guard: sync-votes
 		return fmt.Errorf("syncing the log: %w", err)
+	}
+	for _, w := range writes {
+		for _, do := range w.after {
+			if err := do(); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -186,6 +201,26 @@ func Entries(log *wal.Log, from, to uint64) iter.Seq2[consensus.Entry, error] {
 	}
 }
 
+// open reads all that the keeper has stored. A disk that is past its floor raises that before the keeper signs anything.
+func (n *Node) open() (err error) {
+	n.floor, err = readFloor(n.cfg.Floor)
+	if err != nil {
+		return err
+	}
+	if !n.cfg.Log.Empty() && n.cfg.Bequest == nil {
+		if err := n.load(); err != nil {
+			return err
+		}
+	}
+	if err := n.recallDiskEnd(); err != nil {
+		return err
+	}
+	if store := n.raiseFloor(); store != nil {
+		return store()
+	}
+	return nil
+}
+
 // load reads a log that is not empty.
 func (n *Node) load() error {
 	log := n.cfg.Log
@@ -237,6 +272,10 @@ func (n *Node) persist(w Write) {
 	if !w.isQuick {
 		n.storedCommitted = n.committed
 	}
+	if store := n.raiseFloor(); store != nil {
+		w.after = append(w.after, store)
+	}
+	n.noteDiskEnd(&w)
 	n.unwrittenBytes += w.bytes()
 	n.pace.BeginWrite()
 	n.out.Writes = append(n.out.Writes, w)
@@ -289,7 +328,6 @@ func (n *Node) Written(writes []Write) {
 		if w.rejoins {
 			n.becomeCurrent(w.meta.Committed)
 		}
-		// A disk that may be old catches up without a quorum. The operator who is to vouch for it must still see where it ended.
 		if n.self.standing != Restarted || w.isApplied {
 			n.disk = w.end
 		}

@@ -26,7 +26,7 @@ type succession struct {
 // succeeds reports whether Raft still keeps this keeper's record.
 func (n *Node) succeeds() bool { return n.cfg.Bequest != nil && !n.isFilled() }
 
-func (n *Node) isDormant() bool { return n.succeeds() && !n.succession.awake }
+func (n *Node) isDormant() bool { return n.succeeds() && !n.succession.awake && !n.floor.isSet() }
 
 // inherit takes in how far Raft has come.
 func (n *Node) inherit() {
@@ -36,8 +36,10 @@ func (n *Node) inherit() {
 	s := &n.succession
 	s.bequest = n.cfg.Bequest()
 	n.disk = s.bequest.Disk
-	n.time.Inherit(s.bequest.Time) // guard: inherit-time
-	if s.bequest.Whole {           // guard: inherit-disk
+	if !n.floor.isSet() { // with a floor, Raft does not run, and knows no time
+		n.time.Inherit(s.bequest.Time) // guard: inherit-time
+	}
+	if s.bequest.Whole { // guard: inherit-disk
 		n.whole, n.self.standing = true, Restarted
 	}
 	if s.bequest.Sure { // guard: inherit-rejoin
@@ -86,12 +88,12 @@ func (n *Node) leadIfFirst() {
 	n.succession = succession{}
 }
 
-// knownVoters returns the roster, or Raft's while the node succeeds that.
+// knownVoters returns the latest roster that the keeper has known, which may be Raft's.
 func (n *Node) knownVoters() []uint64 {
-	if n.succeeds() {
+	if n.succeeds() && !n.floor.isSet() {
 		return n.succession.bequest.Voters
 	}
-	return n.roster()
+	return n.latestGeneration().Roster
 }
 
 // waitingToSucceed is empty unless a sound keeper is known to have left Raft.

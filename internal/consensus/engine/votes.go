@@ -146,7 +146,7 @@ func (n *Node) repeatedVotes() (votes []voting.Vote) {
 }
 
 func (n *Node) takeVotes(from *link, m *Votes) {
-	if m.Generation != n.state.Generation.Number {
+	if m.Generation != n.state.Generation.Number || n.wantsSecondWord(from) {
 		return
 	}
 	for _, v := range m.Votes {
@@ -201,8 +201,8 @@ func (n *Node) takeLockProof(proof voting.Certificate) {
 	}
 }
 
-func (n *Node) takeCommit(proof voting.Certificate) {
-	if !n.state.CommitHead().Below(n.state.Generation.HeadOf(proof)) {
+func (n *Node) takeCommit(from *link, proof voting.Certificate) {
+	if !n.state.CommitHead().Below(n.state.Generation.HeadOf(proof)) || n.wantsSecondWord(from) {
 		return
 	}
 	if certified, ok := n.state.Generation.Certify(proof, n.cfg.Keys.Verify); ok {
@@ -212,6 +212,9 @@ func (n *Node) takeCommit(proof voting.Certificate) {
 
 // learn takes a commit. It needs no write: whatever the keeper next signs follows a write that has it.
 func (n *Node) learn(c voting.Certified) {
+	if n.isBelowFloor() && !n.closesTowardsFloor(c.Head().Point) { // guard: commit-leads-to-floor
+		return
+	}
 	before := n.state.View
 	if !n.state.Learn(c) {
 		return

@@ -15,7 +15,7 @@ func (s *Service) Vouch(ctx context.Context, r *pb.VouchRequest) (*pb.VouchRespo
 		return nil, err
 	}
 	err := s.VouchForDisk(ctx, r.GetSnapshot())
-	if errors.Is(err, consensus.ErrEmptyDisk) {
+	if errors.Is(err, consensus.ErrEmptyDisk) || errors.Is(err, consensus.ErrOldDisk) {
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "%v", err)
 	}
 	if err != nil {

@@ -75,13 +75,15 @@ type Group struct {
 	// heard are the keepers that others talk to, while this one is not ready.
 	heard []uint64
 	// shown has, by hash, the rosters that strangers have lately proven.
-	shown   map[string]*pb.Roster
+	shown map[string]*pb.Roster
+	// later has the last certified roster that each keeper has shown, if it was later than the one in force here.
+	later   map[uint64]*pb.Roster
 	current map[uint64]string
 }
 
 // New returns a group that serves the other keepers' questions on peerMux.
 func New(config Config, peerMux *http.ServeMux) *Group {
-	g := &Group{Config: config, known: map[uint64]*pb.Keeper{}, shown: map[string]*pb.Roster{}}
+	g := &Group{Config: config, known: map[uint64]*pb.Keeper{}, shown: map[string]*pb.Roster{}, later: map[uint64]*pb.Roster{}}
 	// The network file comes first, so that it can give a proxy's address.
 	g.learn(config.Network.GetKeepers())
 	g.learn(config.FirstRoster.GetKeepers())
@@ -99,7 +101,7 @@ func (g *Group) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		g.followAddresses, g.askForContacts, g.findFormerKeepers, g.trustLoneDisk, g.showRosters, g.followRoster, g.followShares, g.prepareShares,
-		g.confirmPieces, g.certifyRosters,
+		g.confirmPieces, g.certifyRosters, g.haltIfPassedBy,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

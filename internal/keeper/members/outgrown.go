@@ -1,9 +1,11 @@
 package members
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,8 +20,8 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// A lone keeper's whole disk, put back after others have joined, knows nothing of them and would lead a record
-// of its own. So each voter shows its roster to any other that is not working, and again whenever their connection breaks.
+// The whole machines of one or two keepers, put back after others have joined, have old floors too, and would keep a record
+// of their own. So each voter shows its roster to any other that is not working, and again whenever their connection breaks.
 
 // ErrOldFile is why a keeper with an empty disk stops, if its network file is from the time when it was alone.
 var ErrOldFile = errors.New("the network file was from before other keepers joined, and is being replaced; " +
@@ -52,7 +54,11 @@ func (g *Group) showRoster(ctx context.Context, to uint64) {
 		if works && connection == shownOn || !votes || !slices.Contains(status.Members, to) || roster.GetGeneration() <= g.FirstRoster.GetGeneration() {
 			continue
 		}
-		message, err := proto.Marshal(roster)
+		shown := roster
+		if certified := g.certified.Load(); certified != nil && !protocol.LaterRoster(roster, certified) {
+			shown = certified
+		}
+		message, err := proto.Marshal(shown)
 		if err == nil {
 			err = g.Peers.Introduce(ctx, to, message)
 		}
@@ -67,32 +73,84 @@ func (g *Group) showRoster(ctx context.Context, to uint64) {
 
 // Introduced takes what showRoster sends.
 func (g *Group) Introduced(i peer.Introduction) {
-	g.haltIfOutgrown(i)
+	if shown, sender := g.readLaterRoster(i); shown != nil {
+		g.haltIfAlone(shown)
+		g.noteLaterRoster(sender, shown)
+	}
 	g.takeHandover(i.Message)
 }
 
-// haltIfOutgrown halts a keeper that takes itself for the only voter, if a keeper of a later roster says that it votes.
+// readLaterRoster returns nil unless one of its keepers has shown a roster of the operator's that is later than the one in force here.
+func (g *Group) readLaterRoster(i peer.Introduction) (_ *pb.Roster, sender uint64) {
+	shown, own := new(pb.Roster), g.Latest.State().Roster
+	if bounded.Small.Unmarshal(i.Message, shown) != nil || shown.GetGeneration() <= own.GetGeneration() || !protocol.Extends(shown.GetSuccessions(), own.GetSuccessions()) {
+		return nil, 0
+	}
+	keyOf := func(id uint64) ed25519.PublicKey {
+		sender = id
+		return protocol.FindKeeper(shown.GetKeepers(), id).GetKey()
+	}
+	if i.CheckSender(keyOf) != nil || protocol.CheckOrderedRoster(g.Network, shown) != nil {
+		return nil, 0
+	}
+	return shown, sender
+}
+
+func (g *Group) noteLaterRoster(sender uint64, shown *pb.Roster) {
+	if protocol.CheckRoster(g.Network, shown) != nil {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.later[sender] = shown
+}
+
+// laterRosters returns the certified ones that this keeper has been shown and has yet to reach, by who showed each.
+func (g *Group) laterRosters() map[uint64]*pb.Roster {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	maps.DeleteFunc(g.later, func(_ uint64, shown *pb.Roster) bool { return g.hasReached(shown) })
+	return maps.Clone(g.later)
+}
+
+func (g *Group) hasReached(roster *pb.Roster) bool {
+	return g.Latest.State().Roster.GetGeneration() >= roster.GetGeneration()
+}
+
+// haltIfPassedBy halts a keeper whose record lacks a roster that two others have had in force. A quorum read
+// brings a keeper that merely lags all that was committed before it, so what it still lacks is of another history.
+func (g *Group) haltIfPassedBy(ctx context.Context) {
+	for wake.Tick(ctx, showInterval, nil) {
+		shown := slices.Collect(maps.Values(g.laterRosters()))
+		if len(shown) < 2 || g.Replica.Barrier(ctx) != nil {
+			continue
+		}
+		lacked := slices.DeleteFunc(shown, g.hasReached)
+		if len(lacked) >= 2 {
+			g.haltOutgrown(slices.MaxFunc(lacked, func(a, b *pb.Roster) int { return cmp.Compare(a.GetGeneration(), b.GetGeneration()) }))
+			return
+		}
+	}
+}
+
+// haltIfAlone halts a keeper that takes itself for the only voter, if a keeper of a later roster says that it votes.
 // A lone keeper's disk has every roster that came into force before another voted, so this one's is old.
 // If its disk is empty, only its network file is old, by which it would refuse for ever those that could fill it.
-func (g *Group) haltIfOutgrown(i peer.Introduction) {
-	status, own := g.Replica.Status(), g.Latest.State().Roster
-	if !g.TrustsLoneDisk || status.Applied < status.Commit || !slices.Equal(status.Members, []uint64{g.ID}) {
-		return
+func (g *Group) haltIfAlone(shown *pb.Roster) {
+	status := g.Replica.Status()
+	if g.TrustsLoneDisk && status.Applied >= status.Commit && slices.Equal(status.Members, []uint64{g.ID}) && !g.hasReached(shown) {
+		g.haltOutgrown(shown)
 	}
-	shown := new(pb.Roster)
-	if bounded.Small.Unmarshal(i.Message, shown) != nil || shown.GetGeneration() <= own.GetGeneration() || !protocol.Extends(shown.GetSuccessions(), own.GetSuccessions()) {
-		return
-	}
-	keyOf := func(id uint64) ed25519.PublicKey { return protocol.FindKeeper(shown.GetKeepers(), id).GetKey() }
-	if i.CheckSender(keyOf) != nil || protocol.CheckOrderedRoster(g.Network, shown) != nil {
-		return
-	}
+}
+
+// haltOutgrown marks a data folder that is not empty, and puts the later roster in the network file.
+func (g *Group) haltOutgrown(shown *pb.Roster) {
 	why, err := ErrOldFile, error(nil)
-	if status.Disk.Index > 0 {
-		// Its log may have entries of its own under the others' terms, so no leader could mend it.
+	if g.Replica.Status().Disk.Index > 0 {
+		// Its log may have entries of its own, so no leader could mend it.
 		why, err = setup.ErrOutgrown, setup.MarkOutgrown(g.Data)
 	}
-	if err == nil && g.OnRoster != nil && keyOf(g.ID) != nil {
+	if err == nil && g.OnRoster != nil && protocol.FindKeeper(shown.GetKeepers(), g.ID) != nil {
 		err = g.OnRoster(shown)
 	}
 	g.Health.Halt(errors.Join(why, err))

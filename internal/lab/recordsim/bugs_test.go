@@ -115,6 +115,19 @@ var bugs = []bug{
 	never("batches-between-closings"),
 	drop("rejoin-waits-its-turn"),
 
+	// Earlier rosters. The first is bug 130, and the last bug 131.
+	never("floor-binds"),
+	never("commit-leads-to-floor"),
+	never("lone-word-is-seconded"),
+	never("seal-is-not-retired"),
+	always("seals-are-renewed"),
+	swap("pass-on-floor", "$a.OpenedBy", "voting.Certificate(nil)"),
+	never("halt-off-the-floor"),
+	never("old-roster-halts-nobody"),
+	never("stray-is-no-witness"),
+	swap("old-pair-is-no-witness", "len(witnesses) < 2", "false"),
+	never("disk-end-outlasts-restarts"),
+
 	// Reads.
 	swap("read-asks-afresh", "$a + 1", "max($a, 1)"),
 	swap("extent-is-lock", "$a.LockHead()", "$a.CommitHead()"),
@@ -166,6 +179,17 @@ var bugs = []bug{
 
 // scripts name the test that catches a bug, where random schedules seldom or never do.
 var scripts = map[string]string{
+	"floor-binds":                "TestSchedules$/^6-keepers-old-old-past",
+	"commit-leads-to-floor":      "TestSchedules$/^6-keepers-liar-old-past",
+	"disk-end-outlasts-restarts": "TestSchedules$/^6-keepers-old-old-past",
+	"lone-word-is-seconded":      "TestALiarThatWasOnceAloneFillsNobodyWithItsOwnRecord",
+	"seal-is-not-retired":        "TestARetiredKeySealsNoSnapshot",
+	"seals-are-renewed":          "TestAPairBearsAnOldDiskAfterAThirdKeeperHasLeft",
+	"pass-on-floor":              "TestAFloorThatOnlyOneKeeperHasReachedStopsNothing",
+	"halt-off-the-floor":         "TestADiskThatHasLeftItsFloorsChainHalts",
+	"old-roster-halts-nobody":    "TestTwoOldMachinesOfAPairHaltNoOtherKeeper",
+	"stray-is-no-witness":        "TestTwoOldMachinesOfAPairHaltNoOtherKeeper",
+	"old-pair-is-no-witness":     "TestALiarThatWasOneOfAPairHaltsNobody",
 	"liar-is-no-sole-heir":       "TestALiarThatClaimsTheOnlySoundLinksDoesNotKeepTheLead",
 	"slow-source-is-last":        "TestALeaderKeepsNoSingleFollowerOutOfService",
 	"complaint-is-no-outage":     "TestALeaderKeepsNoSingleFollowerOutOfService",

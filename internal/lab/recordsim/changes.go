@@ -54,13 +54,23 @@ func (w *world) beginChange() {
 	if w.liar != nil && len(voters) == 2 {
 		return // the liar would be the only keeper that can fill a newcomer
 	}
-	var newcomers []uint64
-	for range joining {
-		newcomers = append(newcomers, w.addKeeper(c.nextID, memdisk.New()).id)
-		c.nextID++
+	newcomers := w.addNewcomers(joining)
+	w.orderChange(shuffled(w, voters)[leaving:], newcomers)
+}
+
+func (w *world) addNewcomers(count int) (ids []uint64) {
+	for range count {
+		ids = append(ids, w.addKeeper(w.changes.nextID, memdisk.New()).id)
+		w.changes.nextID++
 	}
-	c.wanted = (setOf(shuffled(w, voters)[leaving:]...) | setOf(newcomers...)).ids()
-	w.note([]string{"change: shrink", "change: replace", "change: grow"}[1+min(max(joining-leaving, -1), 1)], c.wanted)
+	return ids
+}
+
+// orderChange begins the change to some of the voters and some newcomers.
+func (w *world) orderChange(staying, newcomers []uint64) {
+	c, voters := &w.changes, w.lastOrder().Voters
+	c.wanted = (setOf(staying...) | setOf(newcomers...)).ids()
+	w.note([]string{"change: shrink", "change: replace", "change: grow"}[1+min(max(len(c.wanted)-len(voters), -1), 1)], c.wanted)
 	w.order(consensus.Members{Voters: voters, Joining: newcomers})
 }
 
@@ -96,11 +106,14 @@ func (k *keeper) hasReached(o *order) bool {
 
 // retire switches off some of the keepers that are no longer members. The rest stay, with their keys.
 func (w *world) retire(members set) {
-	w.keepers = slices.DeleteFunc(slices.Clone(w.keepers), func(k *keeper) bool {
-		if members.has(k.id) || w.chance(0.3) {
-			return false
+	for _, k := range w.keepers {
+		if !members.has(k.id) && !w.chance(0.3) {
+			w.switchOff(k)
 		}
-		k.process, k.halt = nil, consensus.ErrStopped
-		return true
-	})
+	}
+}
+
+func (w *world) switchOff(k *keeper) {
+	k.process, k.halt = nil, consensus.ErrStopped
+	w.keepers = slices.DeleteFunc(slices.Clone(w.keepers), func(other *keeper) bool { return other == k })
 }

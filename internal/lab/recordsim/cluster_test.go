@@ -36,7 +36,7 @@ func newCluster(t *testing.T, setting Setting, seed uint64) *cluster {
 		c.trace = os.Stdout
 	}
 	if setting.Liar {
-		c.newLiar(1, 1)
+		c.newLiar(1, 1, c.foundedDisk())
 	}
 	for _, id := range c.ids[btoi(setting.Liar):] {
 		c.addKeeper(id, c.foundedDisk())

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 )
@@ -127,7 +128,7 @@ func (w *world) mayRollBack(k *keeper) bool {
 func (w *world) rollBack(k *keeper, earlier *memdisk.Disk) {
 	w.note("fault: old disk", k)
 	w.replaceDisk(k, earlier.Clone())
-	k.isOld = true
+	k.isOld, k.ended, k.forgotten = true, consensus.DiskEnd{}, w.witness.latestGeneration()
 }
 
 // rollBackOne starts a keeper on an old disk. It often wakes on the other side of a partition, where what it forgot does most harm.
@@ -170,7 +171,7 @@ func (w *world) wipeOne() {
 	}
 	w.note("fault: empty disk", k)
 	w.replaceDisk(k, memdisk.New())
-	k.isOld = false
+	k.isOld = k.file != 0 // its floor is still old
 	w.undoLater(func() { w.restart(k) })
 }
 
@@ -286,7 +287,7 @@ func (w *world) setClock() {
 	k := pick(w, w.keepers...)
 	spare := uint64(w.setting.Keepers - majorityOf(w.setting.Keepers))
 	isSpare := w.liar == nil && k.id <= spare || w.liar != nil && k.id < spare
-	if w.bounds.isOff || isSpare && !w.setting.Resizes {
+	if w.bounds.isOff || isSpare && !w.setting.Resizes && !w.setting.HasPast {
 		k.skewMs = pick[int64](w, 0, 700, 4*second, 90*second, hour) * pick[int64](w, -1, 1)
 		w.note("fault: wrong clock", k, k.skewMs)
 	}

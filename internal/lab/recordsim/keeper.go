@@ -1,6 +1,7 @@
 package recordsim
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,6 +27,12 @@ const sectorBytes = 64
 type keeper struct {
 	id   uint64
 	disk *memdisk.Disk
+	// keys is the key folder, which has the floor. It is kept when the disk is wiped or put back.
+	keys *memdisk.Disk
+	// file has the keepers of its network file, from when its whole machine is put back until it has rejoined.
+	// oldSince is then as since in that image.
+	file     set
+	oldSince int
 	// process is nil while the keeper is down.
 	*process
 	// face is nil for a sound keeper.
@@ -51,6 +58,9 @@ type keeper struct {
 	copies []*memdisk.Disk
 	// isOld is set from a rollback until the keeper has rejoined.
 	isOld bool
+	// ended is where the old disk ended, and forgotten the latest generation that there was when it was put back.
+	ended     consensus.DiskEnd
+	forgotten uint64
 	// halt is why it has stopped for good, if it has.
 	halt error
 	word word
@@ -90,7 +100,7 @@ func (w *world) foundedDisk() *memdisk.Disk {
 	disk := memdisk.New()
 	log, err := wal.Open(disk, logOptions)
 	if err == nil {
-		err = engine.Bootstrap(log, idsUpTo(w.setting.Keepers))
+		err = engine.Bootstrap(log, w.history.origin.order.Voters)
 	}
 	if err != nil {
 		w.breaks(NoSoundKeeperHalts, "a record cannot be founded: %v", err)
@@ -100,7 +110,7 @@ func (w *world) foundedDisk() *memdisk.Disk {
 }
 
 func (w *world) addKeeper(id uint64, disk *memdisk.Disk) *keeper {
-	k := &keeper{id: id, disk: disk, copies: []*memdisk.Disk{disk.Clone()}}
+	k := &keeper{id: id, disk: disk, keys: memdisk.New(), copies: []*memdisk.Disk{disk.Clone()}}
 	w.keepers = append(w.keepers, k)
 	w.start(k)
 	return k
@@ -123,6 +133,7 @@ func (w *world) start(k *keeper) {
 	k.process = p
 	w.tracef("%v starts, standing %d", k, p.Standing())
 	w.checkMemory(k)
+	w.checkDiskEnd(k)
 	var tick func()
 	tick = func() {
 		p.Tick()
@@ -132,8 +143,14 @@ func (w *world) start(k *keeper) {
 }
 
 func (w *world) configure(k *keeper, log *wal.Log) engine.NodeConfig {
-	named := setOf(w.history.latest().order.Voters...) | setOf(k.id)
-	cfg := engine.NodeConfig{ID: k.id, Members: named.ids(), Keys: consensustest.Keys(k.id), Log: log}
+	named := cmp.Or(k.file, w.presentFile(k))
+	cfg := engine.NodeConfig{ID: k.id, Members: named.ids(), Keys: consensustest.Keys(k.id), Log: log, Data: k.disk}
+	if k.face == nil { // the liar minds no floor
+		cfg.Floor = consensus.File{Dir: k.keys, Name: "floor"}
+	}
+	if k.file != 0 {
+		cfg.LaterVoters = func() []uint64 { return w.presentFile(k).ids() }
+	}
 	startedMs := w.nowMs * int64(btoi(k.face == nil)) // twins share a monotonic clock too
 	cfg.Clock = func() (wallMs, monoMs int64) {
 		passedMs := w.nowMs + w.nowMs*k.driftPPM/1e6
@@ -151,6 +168,10 @@ func (w *world) configure(k *keeper, log *wal.Log) engine.NodeConfig {
 		cfg.Logger = slog.New(tracer{w, k})
 	}
 	return cfg
+}
+
+func (w *world) presentFile(k *keeper) set {
+	return setOf(w.history.latest().order.Voters...) | setOf(k.id)
 }
 
 // tracer puts a node's log lines into the trace.
@@ -172,19 +193,23 @@ func (t tracer) Handle(_ context.Context, r slog.Record) error {
 func (w *world) kill(k *keeper) {
 	w.interruptWrite(k)
 	k.disk.Kill()
+	k.keys.Kill()
 }
 
 // cutPower also loses or tears what was not synced.
 func (w *world) cutPower(k *keeper) {
 	w.interruptWrite(k)
 	k.disk.Crash(w.rand)
+	k.keys.Crash(nil)
 }
 
 func (w *world) interruptWrite(k *keeper) {
 	const mostSteps = 8
 	if k.process != nil && len(k.writing) > 0 {
 		k.disk.TearSectors(pick(w, 0, sectorBytes))
-		k.disk.StopAfter(w.rand.IntN(mostSteps))
+		steps := w.rand.IntN(mostSteps)
+		k.disk.StopAfter(steps)
+		k.keys.StopAfter(steps)
 		if engine.Persist(k.log, k.writing) != nil {
 			w.note("fault: write cut short", k)
 		}
@@ -243,7 +268,9 @@ func (w *world) work(k *keeper) {
 	if k.face == nil {
 		w.checkBeliefs(k)
 		w.checkReads(k, out)
-		k.isOld = k.isOld && p.Standing() != engine.Current
+		if p.Standing() == engine.Current {
+			k.isOld, k.file = false, 0
+		}
 	}
 	p.unwritten = append(p.unwritten, out.Writes...)
 	w.startWriting(k)

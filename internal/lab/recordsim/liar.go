@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/consensus/voting"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 )
 
 // liar is a faulty keeper. It runs twins, which are real nodes that share its key and its run, and shows each keeper one of them.
@@ -90,12 +91,12 @@ func (h habits) String() string {
 	return strings.Join(parts, ", ")
 }
 
-func (w *world) newLiar(id uint64, twins int) {
+func (w *world) newLiar(id uint64, twins int, disk *memdisk.Disk) {
 	l := &liar{world: w, id: id, habits: habits{}}
 	w.liar, l.story = l, l.newStory()
 	for number := range twins {
 		f := &face{number: number, hearsAll: true}
-		f.twin = &keeper{id: id, face: f, disk: w.foundedDisk()}
+		f.twin = &keeper{id: id, face: f, disk: disk.Clone(), keys: memdisk.New()}
 		l.faces = append(l.faces, f)
 		l.wake(f)
 	}
@@ -256,6 +257,9 @@ func (l *liar) falsify(to uint64, body engine.Body) engine.Body {
 		}
 		if l.does(misanswers, to) {
 			return l.misanswer(body)
+		}
+		if snapshot, is := body.(*engine.Snapshot); is {
+			return l.past.withKeptSeals(snapshot)
 		}
 	}
 	return body

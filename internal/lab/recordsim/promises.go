@@ -1,6 +1,7 @@
 package recordsim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,7 @@ const (
 	Progress           Promise = "the record runs"
 	InService          Promise = "a sound keeper with a quorum stays in service"
 	SoundLeadersStay   Promise = "a liar alone replaces no sound leader"
+	OldDisksShow       Promise = "an old disk shows where it ended"
 	// ForksHalt holds beyond those faults.
 	ForksHalt Promise = "a keeper that meets two histories halts"
 )
@@ -263,6 +265,18 @@ func (w *world) checkMemory(k *keeper) {
 	holdsBlock := d.stored == voting.Point{} || s.Begun && s.Tip.Index >= d.stored.Index
 	if !inView || !holdsLock || !holdsBlock {
 		w.breaks(KeptWord, "%v has forgotten its votes in view %d of generation %d", k, d.view, d.generation)
+	}
+}
+
+// checkDiskEnd takes a keeper that has just started. An operator vouches by what it shows, so that must stay until it can have rejoined.
+func (w *world) checkDiskEnd(k *keeper) {
+	if !k.isOld || k.Standing() != engine.Restarted || k.State().Generation.Number > k.forgotten {
+		return
+	}
+	shown := k.Status().Disk
+	k.ended = cmp.Or(k.ended, shown)
+	if shown != k.ended {
+		w.breaks(OldDisksShow, "%v shows entry %d, and its old disk ended at %d", k, shown.Index, k.ended.Index)
 	}
 }
 

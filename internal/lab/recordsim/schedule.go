@@ -17,11 +17,13 @@ type Setting struct {
 	OldDisks int
 	// Resizes lets the roster grow and shrink, to sizes that bear as much. Otherwise keepers are only replaced.
 	Resizes bool
+	// HasPast lets the roster go through any sizes before it has this one.
+	HasPast bool
 }
 
 func (s Setting) String() string {
 	return fmt.Sprintf("%d-keepers", s.Keepers) + strings.Repeat("-liar", btoi(s.Liar)) +
-		strings.Repeat("-old", s.OldDisks) + strings.Repeat("-resized", btoi(s.Resizes))
+		strings.Repeat("-old", s.OldDisks) + strings.Repeat("-resized", btoi(s.Resizes)) + strings.Repeat("-past", btoi(s.HasPast))
 }
 
 func btoi(b bool) int {
@@ -94,9 +96,9 @@ func (w *world) found() {
 			}
 		}
 	}
-	founders := idsUpTo(w.setting.Keepers)
-	if w.setting.Liar {
-		w.newLiar(pick(w, 1, 2, pick(w, founders...)), pick(w, 1, 2, 2))
+	founders := w.history.origin.order.Voters
+	if w.setting.Liar && !w.setting.HasPast {
+		w.newLiar(pick(w, 1, 2, pick(w, founders...)), pick(w, 1, 2, 2), w.foundedDisk())
 		w.liar.faces[0].twin.blocksChanges = w.chance(0.3)
 		w.repeat(60, w.liar.scheme)
 	}
@@ -107,6 +109,9 @@ func (w *world) found() {
 	}
 	w.startClients()
 	w.repeat(100, w.operate)
+	if w.setting.HasPast {
+		w.livePast()
+	}
 	w.run(pick[int64](w, 0, second, second))
 }
 
@@ -121,6 +126,10 @@ func (w *world) storm() {
 	}
 	for _, k := range w.keepers {
 		w.restart(k)
+	}
+	if w.setting.HasPast {
+		kinds = append(kinds, (*world).goBack)
+		w.goBack()
 	}
 	gapMs := pick[int64](w, 200, 700, 2*second)
 	for end := w.nowMs + 2*second + w.rand.Int64N(6*second); w.nowMs < end && w.broken == nil; {

@@ -38,6 +38,10 @@ var borne = []Setting{
 	{Keepers: 2, OldDisks: 1, Resizes: true},
 	{Keepers: 2, Liar: true},
 	{Keepers: 1, Resizes: true},
+	{Keepers: 6, Liar: true, OldDisks: 1, HasPast: true},
+	{Keepers: 6, OldDisks: 2, HasPast: true},
+	{Keepers: 4, Liar: true, OldDisks: 1, Resizes: true, HasPast: true},
+	{Keepers: 2, OldDisks: 1, Resizes: true, HasPast: true},
 }
 
 func TestMain(m *testing.M) {
@@ -126,7 +130,11 @@ func (t *tally) String() string {
 //	go test ./internal/lab/recordsim -run 'Schedules/6-keepers-liar-old$' -v -timeout 0 -schedules 100000
 func TestSchedules(t *testing.T) {
 	for _, setting := range borne {
-		t.Run(setting.String(), func(t *testing.T) { sweep(t, setting, testmode.Pick[uint64](3, 100)) })
+		usual := testmode.Pick[uint64](3, 100)
+		if setting.HasPast { // these take longer
+			usual = testmode.Pick[uint64](2, 25)
+		}
+		t.Run(setting.String(), func(t *testing.T) { sweep(t, setting, usual) })
 	}
 }
 

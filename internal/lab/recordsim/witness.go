@@ -82,6 +82,13 @@ func (w *world) generationOf(k *keeper) *generation {
 	return known
 }
 
+func (t *witness) latestGeneration() (number uint64) {
+	for _, g := range t.generations {
+		number = max(number, g.Number)
+	}
+	return number
+}
+
 // observe looks at a message as it leaves its node.
 func (w *world) observe(k *keeper, m engine.Message) {
 	if offer, is := m.Body.(*engine.Offer); is {
@@ -95,6 +102,7 @@ func (w *world) observe(k *keeper, m engine.Message) {
 	case *engine.Votes:
 		w.observeVotes(k, body.Generation, body.Votes)
 	case *engine.Beat:
+		w.past.keepSeal(body.Seal)
 		w.observeVotes(k, body.Generation, body.Votes)
 	}
 }

@@ -1,7 +1,7 @@
 // Package recordsim plays the record's engine through faults, in virtual time. A seed decides everything, so a failure replays.
 //
 // Each keeper is a real engine.Node with a real log on a simulated disk (keeper.go). A schedule (schedule.go) strikes them
-// with faults (faults.go), changes them (changes.go), and may make one a liar (liar.go, forge.go, reports.go). One checker judges each
+// with faults (faults.go), changes them (changes.go), brings back earlier rosters (past.go), and may make one a liar (liar.go, forge.go, reports.go). One checker judges each
 // promise (promises.go), from what the keepers apply (history.go) and from what they sign (witness.go).
 package recordsim
 
@@ -10,6 +10,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+
+	"kestrelgrid.example/assay/internal/consensus/engine"
+	"kestrelgrid.example/assay/internal/consensus/voting"
 )
 
 const (
@@ -40,6 +43,7 @@ type world struct {
 	witness witness
 	clients clients
 	changes changes
+	past    past
 	bounds  bounds
 	// forked is set once a world whose faults are more than its roster bears has forked.
 	forked bool
@@ -53,10 +57,15 @@ type world struct {
 
 func newWorld(setting Setting, seed uint64, trace io.Writer) *world {
 	w := &world{setting: setting, rand: rand.New(rand.NewPCG(seed, uint64(setting.Keepers))), trace: trace, counts: map[string]int{}}
-	w.history = newHistory(idsUpTo(setting.Keepers))
+	founders := setting.Keepers
+	if setting.HasPast {
+		founders = pick(w, 1, 1, 2, 2, 1+w.rand.IntN(largestRoster))
+	}
+	w.history = newHistory(idsUpTo(founders))
+	w.past.seals = map[voting.Digest][]engine.Seal{}
 	w.witness = newWitness()
 	w.clients.proposedMs = map[string]int64{}
-	w.changes.nextID = uint64(setting.Keepers) + 1
+	w.changes.nextID = uint64(founders) + 1
 	return w
 }
 

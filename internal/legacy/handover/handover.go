@@ -47,7 +47,7 @@ type runner interface {
 type Runner struct {
 	cfg   consensus.Config
 	votes *engine.Runner
-	// raft is nil if the log was handed over before the start.
+	// raft is nil if the keeper had left Raft before the start.
 	raft *replica.Runner
 	// handedOver is closed when calls begin to go to votes, at handedOverAt. raftStopped follows it.
 	handedOver, raftStopped chan struct{}
@@ -66,10 +66,23 @@ func NewRunner(cfg consensus.Config) (r *Runner, err error) {
 		r.votes, err = engine.NewRunner(cfg)
 		return r, err
 	}
-	r.raft, err = replica.NewRunner(cfg)
+	hasLeftRaft, err := engine.HasFloor(cfg.Floor)
 	if err != nil {
 		return nil, err
 	}
+	raft, err := replica.NewRunner(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if hasLeftRaft {
+		// The disk is empty or old, so Raft only reads it. An old one counts in a cold quorum once it is filled.
+		read := raft.Bequest()
+		bequest := func() consensus.Bequest { return consensus.Bequest{Whole: read.Whole, Disk: read.Disk} }
+		close(r.handedOver)
+		r.votes, err = engine.NewSuccessor(cfg, engine.Predecessor{Clock: raft.Clock(), Bequest: bequest, Stop: func() {}})
+		return r, err
+	}
+	r.raft = raft
 	r.votes, err = engine.NewSuccessor(cfg, engine.Predecessor{Clock: r.raft.Clock(), Bequest: r.raft.Bequest, Stop: sync.OnceFunc(r.stopRaft)})
 	return r, err
 }

@@ -76,10 +76,10 @@ func (m *machine) has(word string) bool { return slices.Contains(m.all(), word) 
 
 // cluster is whole Runners in the test's virtual time.
 type cluster struct {
-	t       *testing.T
-	ids     []uint64
-	disks   map[uint64]*memdisk.Disk
-	running sync.Map // of *keeper, by ID
+	t           *testing.T
+	ids         []uint64
+	disks, keys map[uint64]*memdisk.Disk
+	running     sync.Map // of *keeper, by ID
 }
 
 type keeper struct {
@@ -103,18 +103,22 @@ func (c *cluster) openLog(id uint64) *wal.Log {
 	return log
 }
 
+func (c *cluster) floor(id uint64) consensus.File {
+	return consensus.File{Dir: c.keys[id], Name: "floor"}
+}
+
 func (c *cluster) at(id uint64) *keeper {
 	k, _ := c.running.Load(id)
 	return k.(*keeper)
 }
 
 func newCluster(t *testing.T, size uint64) *cluster {
-	c := &cluster{t: t, disks: map[uint64]*memdisk.Disk{}}
+	c := &cluster{t: t, disks: map[uint64]*memdisk.Disk{}, keys: map[uint64]*memdisk.Disk{}}
 	for id := range size {
 		c.ids = append(c.ids, id+1)
 	}
 	for _, id := range c.ids {
-		c.disks[id] = memdisk.New()
+		c.disks[id], c.keys[id] = memdisk.New(), memdisk.New()
 		log := c.openLog(id)
 		c.must(errors.Join(replica.Bootstrap(log, c.ids), log.Close()))
 		c.start(id)
@@ -127,7 +131,7 @@ func (c *cluster) start(id uint64) {
 	const storeTime = 70 * time.Millisecond
 	log, m := c.openLog(id), &machine{voters: c.ids, storeTime: time.Duration(id) * storeTime}
 	r, err := NewRunner(consensus.Config{
-		ID: id, Members: c.ids, Keys: consensustest.Keys(id), Log: log, Data: c.disks[id], Machine: m,
+		ID: id, Members: c.ids, Keys: consensustest.Keys(id), Log: log, Data: c.disks[id], Floor: c.floor(id), Machine: m,
 		RaftHasEnded: func() bool { return m.has(lastWord) }, Send: c.linksFrom(id),
 	})
 	c.must(err)
@@ -274,6 +278,50 @@ func TestABareMajorityNeedsNoVouchAndIsFollowedByAnyDisk(t *testing.T) {
 		c.checkHandedOver("before", lastWord, "after")
 		if _, err := c.disks[4].Open(replica.AttestationsFile); err == nil {
 			t.Error("Raft's attestations are left")
+		}
+	})
+}
+
+func TestDisksFromBeforeTheHandoverStartNoRaft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		old := map[uint64]*memdisk.Disk{1: c.disks[1].Clone(), 2: c.disks[2].Clone()}
+		for _, word := range []string{lastWord, "after"} {
+			c.at(1).log(t.Context(), word)
+		}
+		time.Sleep(5 * time.Second)
+		present := c.disks[2]
+		for _, id := range c.ids {
+			c.at(id).stop()
+			c.disks[id] = old[id]
+			c.start(id)
+		}
+		time.Sleep(10 * time.Second)
+		if s := c.at(1).Status(); s.Leader != 0 || !strings.Contains(s.Waiting, "old copy") {
+			t.Errorf("two old disks have %+v", s)
+		}
+
+		// The pair needs both, so the old disk must not count as an empty one.
+		c.at(2).stop()
+		c.disks[2] = present
+		c.start(2)
+		time.Sleep(10 * time.Second)
+		c.checkHandedOver(lastWord, "after")
+	})
+}
+
+// The other keeper may still need this one's Raft to reach the end.
+func TestAKeeperHasNoFloorUntilTheNewEngineHasCommitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		for _, word := range []string{lastWord, "after"} {
+			c.at(1).log(t.Context(), word)
+			time.Sleep(5 * time.Second)
+			stored, err := c.floor(1).Read()
+			c.must(err)
+			if !IsDone(c.at(1).cfg.Log) || (stored != nil) != (word == "after") {
+				t.Errorf("after %q the floor is %x", word, stored)
+			}
 		}
 	})
 }

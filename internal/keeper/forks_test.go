@@ -1,0 +1,86 @@
+package keeper_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/consensus/engine"
+	"kestrelgrid.example/assay/internal/keeper"
+	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/testmode"
+	"kestrelgrid.example/assay/internal/wire/bulletins"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+func expectHaltForGood(t *testing.T, c *keepertest.Cluster, id uint64, phrase string) {
+	t.Helper()
+	if err := c.Halt(id); !errors.Is(err, engine.ErrForked) || !strings.Contains(err.Error(), phrase) {
+		t.Fatalf("it halted with %v", err)
+	}
+	if _, err := keeper.Open(c.Config(id)); err == nil || !strings.Contains(err.Error(), "has halted before") {
+		t.Errorf("its next start gives %v", err)
+	}
+}
+
+func TestTwoKeepersBulletinsOfAnotherEntryHaltAKeeperForGood(t *testing.T) {
+	var k *keeper.Keeper
+	c := keepertest.New(t, keepertest.Options{Opened: func(opened *keeper.Keeper) { k = opened }})
+	contradict := func(index, generation uint64) {
+		others := &pb.Bulletin{Index: index, Stamp: 2, Generation: generation, Signatures: []*pb.KeeperSignature{{Keeper: 2}, {Keeper: 3}}}
+		k.ReportContradiction(bulletins.Contradiction{Own: &pb.Bulletin{Index: index, Stamp: 1, Generation: 2}, Others: others})
+	}
+	contradict(7, 1) // under an earlier roster, which halts nobody
+	contradict(8, 2)
+	expectHaltForGood(t, c, 1, "another entry 8")
+}
+
+// The others have compacted past the fork, so only their archive shows it.
+func TestASnapshotOfAnotherHistoryHaltsAKeeperForGood(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	ids, copies := []uint64{1, 2, 3}, map[uint64]*memdisk.Disk{}
+	restart := func(between func(id uint64)) {
+		for _, id := range ids {
+			c.Stop(id)
+		}
+		for _, id := range ids {
+			between(id)
+			c.Start(id)
+		}
+	}
+	restart(func(id uint64) { copies[id] = c.Disk(id).Clone() })
+	c.Seal(c.Hosts...)
+	c.Until("keeper 1 has the seal", func() bool { return c.Status(1).GetEpoch().GetPhase() != pb.Phase_PHASE_WORK })
+	c.Stop(1)
+	forked := c.Disk(1).Clone()
+	c.Advance(time.Second) // so that no entry of the other history has the same stamp
+	restart(func(id uint64) { c.SetDisk(id, copies[id]) })
+	playArchived(t, c, 3, ids...)
+	c.Stop(1)
+	c.SetDisk(1, forked)
+	c.Start(1)
+	expectHaltForGood(t, c, 1, "lacks this keeper's entry")
+}
+
+func TestADamagedFloorIsNamed(t *testing.T) {
+	c := keepertest.New(t, keepertest.Options{})
+	c.Stop(1)
+	floors := get(filepath.Glob(c.Layout.Keys(1).Path("floor.*")))
+	if len(floors) != 1 {
+		t.Fatalf("the key folder has the floors %v", floors)
+	}
+	stored := get(os.ReadFile(floors[0]))
+	stored[len(stored)/2] ^= 1
+	if err := os.WriteFile(floors[0], stored, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := keeper.Open(c.Config(1)); err == nil || !strings.Contains(err.Error(), floors[0]) || strings.Contains(err.Error(), "data folder") {
+		t.Errorf("a start gives %v", err)
+	}
+}
