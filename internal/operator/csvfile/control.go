@@ -9,7 +9,8 @@ import (
 
 // Totals are control totals: what the columns of figures add up to, by the file's source. A file that can be read in
 // two ways is taken only if a total confirms the reading of the CSV standard. The keys are TotalFlag and BalanceFlag.
-type Totals map[string]uint64
+// Each is kept as it was typed, since it is read as the cells of its column are.
+type Totals map[string]string
 
 // The flags that give control totals: of the weights, amounts or allowances, and of the balances.
 const (
@@ -20,13 +21,12 @@ const (
 // totalFlags gives each column of figures its flag.
 var totalFlags = map[string]string{"weight": TotalFlag, "amount": TotalFlag, "allowance": TotalFlag, "balance": BalanceFlag}
 
-// Set reads a control total as a cell is read.
+// Set notes a control total, if that is a number.
 func (t Totals) Set(flag, text string) error {
-	total, err := parseWhole(text)
-	if err != nil {
+	if _, err := parseFraction(text); err != nil {
 		return fmt.Errorf("it %w", err)
 	}
-	t[flag] = total
+	t[flag] = text
 	return nil
 }
 
@@ -55,13 +55,25 @@ func (c *control) doubt(column, what, remedy string) error {
 	return fmt.Errorf("%s: if so, %s; if not, give --%s with what the column %q should add up to", what, remedy, flag, column)
 }
 
+// check holds the columns of whole numbers against their totals.
 func (c *control) check() error {
 	for _, column := range slices.Sorted(maps.Keys(c.sums)) {
-		flag := totalFlags[column]
-		if total, given := c.totals[flag]; given && total != c.sums[column] {
-			return fmt.Errorf("the column %q adds up to %d, but --%s is %d; without that flag, the first row that can be read in two ways is named",
-				column, c.sums[column], flag, total)
+		text, given := c.totals[totalFlags[column]]
+		if !given {
+			continue
+		}
+		total, err := parseWhole(text)
+		if err != nil {
+			return fmt.Errorf("--%s %.40q %w", totalFlags[column], text, err)
+		}
+		if total != c.sums[column] {
+			return errOtherSum(column, fmt.Sprint(c.sums[column]), fmt.Sprint(total))
 		}
 	}
 	return nil
+}
+
+func errOtherSum(column, sum, total string) error {
+	return fmt.Errorf("the column %q adds up to %s, but --%s is %s; without that flag, the first row that can be read in two ways is named",
+		column, sum, totalFlags[column], total)
 }

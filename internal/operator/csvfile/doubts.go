@@ -121,12 +121,22 @@ func (s *sheet) checkCommas(cells []string, text string) error {
 		if first < 0 {
 			continue
 		}
-		what := number + " may be one number, which its comma splits into two cells"
-		if err := s.control.doubt(s.figures[first], what, "write it as "+strings.ReplaceAll(number, ",", "")); err != nil {
+		if err := s.doubtSplit(number, strings.ReplaceAll(number, ",", ""), s.figures[first:]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// doubtSplit doubts a number whose comma may have split it. That would change each of some figures, so the total of any settles it.
+func (s *sheet) doubtSplit(number, plain string, figures []string) error {
+	doubt := func(figure string) error {
+		return s.control.doubt(figure, number+" may be one number, which its comma splits into two cells", "write it as "+plain)
+	}
+	if slices.ContainsFunc(figures, func(figure string) bool { return doubt(figure) == nil }) {
+		return nil
+	}
+	return doubt(figures[0])
 }
 
 // numberAcross returns the number in groups that may start at the end of a cell and go on in the next, or "".
@@ -148,12 +158,12 @@ func (s *sheet) numberAcross(cells []string, i int) string {
 	return match[1]
 }
 
-// readZeros doubts each figure such as 5,0000, and reads its zeros as decimals if the doubt is settled.
+// readZeros doubts each whole figure such as 5,0000, and reads its zeros as decimals if the doubt is settled.
 func (s *sheet) readZeros(cells []string) error {
 	for _, column := range s.figures {
 		cell := s.cell(cells, column)
 		match := zerosOrGroup.FindStringSubmatch(cell)
-		if match == nil {
+		if match == nil || column == s.fraction {
 			continue
 		}
 		digits := match[1] + match[2]

@@ -176,18 +176,18 @@ func TestAControlTotalSettlesADoubtOnlyIfItMatches(t *testing.T) {
 		want   string
 	}{
 		{split, nil, `give --total with what the column "weight"`},
-		{split, Totals{TotalFlag: 500}, ""},
-		{split, Totals{TotalFlag: 2500}, "adds up to 500, but --total is 2500"},
-		{subtotal, Totals{TotalFlag: 15}, ""},
-		{subtotal, Totals{TotalFlag: 12}, "adds up to 15"},
-		{splitBalance, Totals{TotalFlag: 1000}, "give --total-balance"},
-		{splitBalance, Totals{BalanceFlag: 2500}, "adds up to 2,"},
-		{splitBalance, Totals{BalanceFlag: 2}, ""},
-		{"name,price,weight,note\na,USD1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
-		{"name,price,weight,note\na,RM1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
-		{"name,price,weight,note\na,R1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
-		{"name,price,weight,note\na,approx.1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
-		{"name,price,weight,note\na,2 x 1,200,70\n", Totals{TotalFlag: 70}, "adds up to 200"},
+		{split, Totals{TotalFlag: "500"}, ""},
+		{split, Totals{TotalFlag: "2500"}, "adds up to 500, but --total is 2500"},
+		{subtotal, Totals{TotalFlag: "15"}, ""},
+		{subtotal, Totals{TotalFlag: "12"}, "adds up to 15"},
+		{splitBalance, Totals{TotalFlag: "1000"}, "give --total-balance"},
+		{splitBalance, Totals{BalanceFlag: "2500"}, "adds up to 2,"},
+		{splitBalance, Totals{BalanceFlag: "2"}, ""},
+		{"name,price,weight,note\na,USD1,200,70\n", Totals{TotalFlag: "70"}, "adds up to 200"},
+		{"name,price,weight,note\na,RM1,200,70\n", Totals{TotalFlag: "70"}, "adds up to 200"},
+		{"name,price,weight,note\na,R1,200,70\n", Totals{TotalFlag: "70"}, "adds up to 200"},
+		{"name,price,weight,note\na,approx.1,200,70\n", Totals{TotalFlag: "70"}, "adds up to 200"},
+		{"name,price,weight,note\na,2 x 1,200,70\n", Totals{TotalFlag: "70"}, "adds up to 200"},
 	} {
 		_, _, err := ReadHostsFile(saved(t, c.sheet), c.totals)
 		expectError(t, c.sheet, err, c.want)
@@ -235,7 +235,7 @@ func TestAPriceThatLooksLikeAModelShiftsNoWeight(t *testing.T) {
 	for _, price := range []string{"RM1", "R1", "approx.1", "2 x 1", "USD1", "USD 1", "Rs 1", "kr 1", "$ 1", "€ 1", "US$ 1", "usd 1", "~1", "-1"} {
 		sheet := "name,price,N,note\na," + price + ",200,70\n"
 		expectRefusal(t, sheet, nil, "line 2: 1,200 may be one number")
-		expectRefusal(t, sheet, Totals{TotalFlag: 70}, "adds up to 200")
+		expectRefusal(t, sheet, Totals{TotalFlag: "70"}, "adds up to 200")
 		for _, balance := range []string{",70", ",", ""} {
 			_, _, err := importHosts(t, "name,weight,price,balance,note\na,5000,"+price+",200"+balance)
 			expectError(t, price+" before a balance", err, "give --total-balance")
@@ -248,7 +248,7 @@ func TestAPlaceOrModelThatLooksLikeAPriceNeedsATotal(t *testing.T) {
 		for _, next := range []string{"", "INV-1042", "Jan 2027", "2027-01-17", "70 credits", "9000000"} {
 			sheet := fmt.Sprintf("name,place,N,more\nb,%s,850,%s", place, next)
 			expectRefusal(t, sheet, nil, "if not, give --total")
-			expectFigures(t, sheet, Totals{TotalFlag: 850}, 850)
+			expectFigures(t, sheet, Totals{TotalFlag: "850"}, 850)
 			expectFigures(t, strings.ReplaceAll(sheet, ",", ";"), nil, 850)
 			expectFigures(t, strings.Replace(sheet, place, `"`+place+`"`, 1), nil, 850)
 		}
@@ -262,8 +262,8 @@ func TestZerosThatMayBeAGroupNeedATotal(t *testing.T) {
 	for _, cell := range []string{"5,0000", "5.0000", "+5,00000"} {
 		for _, sheet := range []string{"name;N\na;" + cell, "name,N\na,\"" + cell + `"`} {
 			expectRefusal(t, sheet, nil, "line 2: "+cell+" may be 50000")
-			expectRefusal(t, sheet, Totals{TotalFlag: 50000}, "adds up to 5,")
-			expectFigures(t, sheet, Totals{TotalFlag: 5}, 5)
+			expectRefusal(t, sheet, Totals{TotalFlag: "50000"}, "adds up to 5,")
+			expectFigures(t, sheet, Totals{TotalFlag: "5"}, 5)
 		}
 		_, err := ParseAmount("a", "", cell)
 		expectError(t, cell, err, "could be thousands or a decimal")
@@ -305,7 +305,7 @@ func TestTitlesAboveTheHeaderAreIgnored(t *testing.T) {
 		expectFigures(t, title+"\nname,N\na,70", nil, 70)
 	}
 	expectRefusal(t, "Year,2027\nname,N\na,70", nil, "give --total")
-	expectFigures(t, "Year,2027\nname,N\na,70", Totals{TotalFlag: 70}, 70)
+	expectFigures(t, "Year,2027\nname,N\na,70", Totals{TotalFlag: "70"}, 70)
 }
 
 func TestAColumnsTitleMayHaveSeveralLines(t *testing.T) {
@@ -318,7 +318,7 @@ func TestAColumnsTitleMayHaveSeveralLines(t *testing.T) {
 
 func TestARowThatHasAnAllowanceInBothReadingsNeedsATotal(t *testing.T) {
 	file := saved(t, "machine,price,allowance,note\na,R1,200,70\n")
-	for want, totals := range map[string]Totals{"give --total": nil, "adds up to 200": {TotalFlag: 70}, "": {TotalFlag: 200}} {
+	for want, totals := range map[string]Totals{"give --total": nil, "adds up to 200": {TotalFlag: "70"}, "": {TotalFlag: "200"}} {
 		_, _, err := ReadFleetFile(file, totals)
 		expectError(t, "R1,200,70", err, want)
 	}

@@ -16,6 +16,8 @@ type layout struct {
 	required [][]string
 	// figures are the columns whose numbers are used.
 	figures []string
+	// hasFractions is set if weights may have decimals.
+	hasFractions bool
 	// escaped is set if names beside a key are read as the product writes them for spreadsheets.
 	escaped bool
 	// nameTitle is the title of the column of names, if that is not "name".
@@ -29,7 +31,7 @@ var spellings = map[string]*regexp.Regexp{
 	"name":    regexp.MustCompile(`^(host|(host|node|participant)?name)$`),
 	"weight":  regexp.MustCompile(`^(host|voting)?weight(units)?$`),
 	"key":     regexp.MustCompile(`^(host)?(ed25519)?(pub|public)?key(ed25519)?(hex|base64)?$`),
-	"balance": regexp.MustCompile(`^(opening|starting|initial)?balance((in)?credits)?$`),
+	"balance": regexp.MustCompile(`^(opening|starting|initial|closing|ending|final|current)?balance((in)?credits)?$`),
 	"score":   regexp.MustCompile(`^(host|old|benchmark)?score$`),
 	"amount":  regexp.MustCompile(`^amount((in)?credits)?$`),
 
@@ -92,14 +94,33 @@ func (l layout) locate(h header) (positions map[string]int, others []string, err
 	for _, column := range l.columns {
 		switch found := h.find(column); {
 		case len(found) > 1:
-			return nil, nil, fmt.Errorf("the header has two %q columns, %.40q and %.40q",
-				column, h[found[0]], h[found[1]])
+			return nil, nil, errTwoColumns(column, h[found[0]], h[found[1]])
 		case len(found) == 1:
 			positions[column], others[found[0]] = found[0], ""
 		}
 	}
 	others = slices.DeleteFunc(others, func(title string) bool { return title == "" })
-	return positions, others, nil
+	return positions, others, h.checkRivals(positions, others)
+}
+
+// fundsColumns are those whose figures are money.
+var fundsColumns = []string{"amount", "balance", "allowance"}
+
+// checkRivals refuses a header in which a column of funds has a rival that is not read, as "Opening balance" has in "Balance at close".
+// A column whose title is just its name has none.
+func (h header) checkRivals(positions map[string]int, others []string) error {
+	for _, column := range fundsColumns {
+		at, isRead := positions[column]
+		rival := slices.IndexFunc(others, func(title string) bool { return strings.Contains(strings.ToLower(title), column) })
+		if isRead && rival >= 0 && !strings.EqualFold(h[at], column) {
+			return errTwoColumns(column, h[at], others[rival])
+		}
+	}
+	return nil
+}
+
+func errTwoColumns(column, one, other string) error {
+	return fmt.Errorf("the header has two %[1]q columns, %.40[2]q and %.40[3]q: give just the one that you mean the title %[1]q", column, one, other)
 }
 
 // checkOthers refuses a column that is not read, if its title or any of its cells suits a column that the file lacks.

@@ -6,10 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"regexp"
-	"slices"
-	"strconv"
-	"strings"
 
 	"kestrelgrid.example/assay/internal/support/formula"
 	"kestrelgrid.example/assay/protocol"
@@ -31,7 +27,7 @@ func (r MarketRow) Label() string { return cmp.Or(r.Name, fmt.Sprintf("%x", r.Ke
 // marketLayout returns that of a market's own table. A file without weights may call them scores.
 func marketLayout(withBalances bool) layout {
 	l := layout{
-		kind: "a market's table", example: "name,weight", escaped: true, figures: []string{"weight"},
+		kind: "a market's table", example: "name,weight", escaped: true, hasFractions: true, figures: []string{"weight"},
 		columns: []string{"name", "key", "weight", "score"}, required: [][]string{{"name", "key"}, {"weight", "score"}},
 	}
 	if withBalances {
@@ -72,7 +68,7 @@ func ReadMarketFile(path string, withBalances bool, totals Totals) (rows []Marke
 		if ignored, err = scan(r, marketLayout(withBalances), control, add); err != nil {
 			return err
 		}
-		if err := readWeights(rows, cells); err != nil {
+		if err := readWeights(rows, cells, totals); err != nil {
 			return err
 		}
 		return checkMarketSums(rows, control)
@@ -108,69 +104,15 @@ func (r record) parseMarketRow(withBalance bool) (row MarketRow, err error) {
 	return row, nil
 }
 
-// checkMarketSums holds the weights, to the nearest whole number, against their control total.
+// checkMarketSums doubts subtotals, and holds the balances to the rules of any other funds.
 func checkMarketSums(rows []MarketRow, c *control) error {
-	var sum float64
-	figures := make([]figure, len(rows))
-	for i, row := range rows {
-		sum += row.Weight
-		figures[i] = figure{row.Line, row.Name, row.Key != nil, uint64(min(math.Round(row.Weight), 1<<62))}
-	}
-	if sum == 0 {
+	if sumOfWeights(rows) == 0 {
 		return errors.New("every weight is 0")
 	}
-	c.add("weight", uint64(min(math.Round(sum), 1<<63)))
-	return cmp.Or(c.checkNoSubtotal("weight", figures, noRun), c.check())
-}
-
-var (
-	// fraction matches a number whose one mark is a decimal point or comma, perhaps with an exponent.
-	fraction = regexp.MustCompile(`^\+?(\d+|\d{1,3}(?:[\pZ'’_]\d{3})+|)(?:[.,](\d+))?([eE][+-]?\d\d?)?$`)
-	// groupedFraction matches 1,234.5 and 1.234,5.
-	groupedFraction = regexp.MustCompile(`^\+?(?:(\d{1,3}(?:,\d{3})+)\.|(\d{1,3}(?:\.\d{3})+),)(\d+)$`)
-)
-
-// readWeights gives each row the weight in its cell. 1.234 is a decimal if other cells use its mark so, or if all are like it,
-// since only proportions count.
-func readWeights(rows []MarketRow, cells []string) error {
-	isDecimalMark := func(mark string) bool {
-		shows := func(cell string) bool {
-			return strings.Contains(cell, mark) && fraction.MatchString(cell) && !ambiguousNumber.MatchString(cell)
-		}
-		differs := func(cell string) bool {
-			return cell != "0" && (!strings.Contains(cell, mark) || !ambiguousNumber.MatchString(cell))
-		}
-		return slices.ContainsFunc(cells, shows) || !slices.ContainsFunc(cells, differs)
+	weights, balances := make([]figure, len(rows)), make([]figure, len(rows))
+	for i, row := range rows {
+		weights[i] = figure{row.Line, row.Name, row.Key != nil, uint64(min(math.Round(row.Weight), 1<<62))}
+		balances[i] = figure{row.Line, row.Name, row.Key != nil, row.Balance}
 	}
-	pointIsDecimal, commaIsDecimal := isDecimalMark("."), isDecimalMark(",")
-	for i, cell := range cells {
-		var err error
-		if rows[i].Weight, err = parseFraction(cell, pointIsDecimal && strings.Contains(cell, ".") || commaIsDecimal && strings.Contains(cell, ",")); err != nil {
-			return fmt.Errorf("line %d: weight %.40q of %.80q %w", rows[i].Line, cell, rows[i].Label(), err)
-		}
-	}
-	return nil
-}
-
-// parseFraction reads a number that is not negative. Its errors complete a sentence about the value.
-func parseFraction(text string, markIsDecimal bool) (float64, error) {
-	const longest = 64
-	whole, notWhole := parseWhole(text)
-	var digits, decimals, exponent string
-	plain, inGroups := fraction.FindStringSubmatch(text), groupedFraction.FindStringSubmatch(text)
-	switch {
-	case notWhole == nil:
-		return float64(whole), nil
-	case text == "" || strings.HasPrefix(text, "-") || ambiguousNumber.MatchString(text) && !markIsDecimal:
-		return 0, notWhole
-	case plain != nil:
-		digits, decimals, exponent = plain[1], plain[2], plain[3]
-	case inGroups != nil:
-		digits, decimals = inGroups[1]+inGroups[2], inGroups[3]
-	}
-	value, err := strconv.ParseFloat(notDigit.ReplaceAllString(digits, "")+"."+decimals+exponent, 64)
-	if err != nil || len(text) > longest {
-		return 0, errors.New("is not a number: write it with no unit")
-	}
-	return value, nil
+	return cmp.Or(c.checkNoSubtotal("weight", weights, noRun), c.checkNoSubtotal("balance", balances, runFromTop), c.check())
 }

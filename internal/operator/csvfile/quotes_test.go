@@ -40,8 +40,8 @@ func TestQuotedCellsOfSeveralLinesAreRead(t *testing.T) {
 		"Hall 2,\nrow 4, left": nil, "\nlater": nil, "Acme\nMain St, Paris\n": nil, "\n12 Main St, Paris": nil,
 		", see below\nParis, France": nil, " \nAcme, Inc.\n12 Main St, 75001 Paris, France": nil,
 		// These have the bytes of two ditto marks, or of a row.
-		",": {TotalFlag: 31}, ",a,": {TotalFlag: 31}, "\nMain St, 12": {TotalFlag: 31}, "\nMain St, 12, Paris\n": {TotalFlag: 31},
-		"\nAcme,\nParis,": {TotalFlag: 31}, "Acme\nMain St, Paris, 75001\n": {TotalFlag: 31}, "Acme\nMain St, 12, Paris": {TotalFlag: 31},
+		",": {TotalFlag: "31"}, ",a,": {TotalFlag: "31"}, "\nMain St, 12": {TotalFlag: "31"}, "\nMain St, 12, Paris\n": {TotalFlag: "31"},
+		"\nAcme,\nParis,": {TotalFlag: "31"}, "Acme\nMain St, Paris, 75001\n": {TotalFlag: "31"}, "Acme\nMain St, 12, Paris": {TotalFlag: "31"},
 	} {
 		for _, form := range []string{"name,N,note\na,10,%\nb,21,%", "name,note,N\na,%,10\nb,%,21", "note,name,N\n%,a,10\n%,b,21"} {
 			expectFigures(t, strings.ReplaceAll(form, "%", `"`+cell+`"`), totals, 10, 21)

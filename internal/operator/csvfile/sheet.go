@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
 	"kestrelgrid.example/assay/internal/support/formula"
 	"kestrelgrid.example/assay/internal/support/textfile"
@@ -65,6 +66,8 @@ type sheet struct {
 	results   header         // if it is that of exported results
 	text      string         // that the reader reads
 	figures   []string       // those of the layout that the file has, from left to right
+	fraction  string         // the one of those that may have decimals, if any
+	looks     func() []look  // of each column
 	control   *control
 }
 
@@ -112,6 +115,11 @@ func (s *sheet) readHeader(l layout, h header, text string) (err error) {
 	} else if found {
 		s.positions["weight"], s.figures = at, append(s.figures, "weight")
 	}
+	if l.hasFractions {
+		s.fraction = "weight"
+	}
+	rows, separator := s.text, s.reader.Comma
+	s.looks = sync.OnceValue(func() []look { return looksOf(newReader(rows, separator), len(h)) })
 	slices.SortFunc(s.figures, func(a, b string) int { return s.positions[a] - s.positions[b] })
 	if err := cmp.Or(l.checkOthers(h, s.others, newReader(s.text, s.reader.Comma)), s.checkQuotes(h, text, 0)); err != nil {
 		return err
@@ -207,7 +215,7 @@ func (s *sheet) next() (record, int, error) {
 
 func (s *sheet) checkFigures(cells []string, text string) error {
 	if s.reader.Comma == ',' {
-		if err := s.checkCommas(cells, text); err != nil {
+		if err := cmp.Or(s.checkCommas(cells, text), s.checkDecimalCommas(cells, text)); err != nil {
 			return err
 		}
 	}

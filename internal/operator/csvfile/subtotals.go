@@ -2,6 +2,7 @@ package csvfile
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"strings"
 )
@@ -17,7 +18,7 @@ var (
 	mentionsTotal = regexp.MustCompile(`(?i)(^|\PL)(` + totalWords + `)($|\PL)`)
 )
 
-// A figure is the weight or amount of a row.
+// A figure is the weight, amount or balance of a row.
 type figure struct {
 	line   int
 	name   string
@@ -45,10 +46,10 @@ type reach func(above, run int) bool
 // anyRun is for new hosts, which may have any name.
 func anyRun(_, run int) bool { return run > 1 }
 
-// runFromTop is for amounts, where a row needs an account. Only a sheet that is grouped by account has such subtotals.
+// runFromTop is for amounts and balances, where a row needs an account. Only a sheet that is grouped by account has such subtotals.
 func runFromTop(above, run int) bool { return run > 1 && run == above }
 
-// noRun is for a table that moves no funds.
+// noRun is for weights of hosts that have accounts, or need none.
 func noRun(int, int) bool { return false }
 
 // startsSeries reports whether the first two rows differ only in the digits of their names, as "big-1" and "big-2" do.
@@ -61,16 +62,40 @@ func startsSeries(rows []figure, above uint64) bool {
 // checkNoSubtotal doubts a row with no key that is the sum of others, and is either named like a total or within reach.
 func (c *control) checkNoSubtotal(column string, figures []figure, within reach) error {
 	runs := addsUp(figures)
-	var upToHere uint64
+	var all, upToHere uint64
+	for _, f := range figures {
+		all += f.value
+	}
 	for i, f := range figures {
 		upToHere += f.value
-		isSum := runs[i] > 0 || f.value == c.sums[column]-f.value
+		isSum := runs[i] > 0 || f.value == all-f.value
 		if f.hasKey || f.value == 0 || !isSum {
 			continue
 		}
 		if within(i, runs[i]) && !startsSeries(figures[i:], upToHere-f.value) || mentionsTotal.MatchString(f.name) {
 			what := fmt.Sprintf("line %d: %.80q looks like a totals row, since %d is the sum of other rows", f.line, f.name, f.value)
 			return c.doubt(column, what, "delete it")
+		}
+	}
+	return nil
+}
+
+// CheckOwners doubts an owner's row that has funds and is the sum of its machines' rows, in balance or in weight, wherever it stands.
+// owners has, for each row, the place of its owner's row, or -1.
+func CheckOwners(rows []MarketRow, owners []int, totals Totals) error {
+	machines := make([]MarketRow, len(rows))
+	for i, owner := range owners {
+		if owner >= 0 {
+			machines[owner].Balance += rows[i].Balance
+			machines[owner].Weight += rows[i].Weight
+		}
+	}
+	const rounding = 1e-3
+	for i, row := range rows {
+		sumsWeights := row.Weight > 0 && math.Abs(row.Weight-machines[i].Weight) < rounding*row.Weight
+		if row.Balance > 0 && (row.Balance == machines[i].Balance || sumsWeights) {
+			what := fmt.Sprintf("line %d: %.80q looks like a totals row, since it is the sum of its machines' rows, which are credited too", row.Line, row.Label())
+			return newControl(totals).doubt("balance", what, "give it only the funds that no machine has, and the weight 0")
 		}
 	}
 	return nil
