@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -68,25 +69,29 @@ func (c *Client) AddressKeys(ctx context.Context) ([]*pb.AddressKey, error) {
 
 // EncryptAddress returns the two parts of an instruction or an owner's order that give an account a payout address.
 // The account is a name or a key. Two keepers agree on both keys that can read the address.
+// It is refused while a reader of the address key in force has lost its right.
 func (c *Client) EncryptAddress(ctx context.Context, account, text string) (tag string, _ *pb.EncryptedAddress, _ error) {
 	confirmed, err := c.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: account})
 	if err != nil {
 		return "", nil, err
 	}
 	now, err := c.GetSettings(ctx, &pb.GetSettingsRequest{WithAddressKeys: true})
-	switch keys := now.GetAddressKeys(); {
+	key := address.InForce(now.GetAddressKeys())
+	switch {
 	case err != nil:
 		return "", nil, err
 	case protocol.RulesOf(now.GetEpoch()) < protocol.Version7:
 		return "", nil, ErrPublicAddresses
-	case len(keys) == 0 && now.GetPayoutDelayMs() == 0:
+	case key == nil && now.GetPayoutDelayMs() == 0:
 		return "", nil, errNoPayoutDelay
-	case len(keys) == 0:
+	case key == nil:
 		return "", nil, pb.Refuse(pb.Reason_REASON_LIMIT, "this network takes no payout address until its operator has run `assay payouts rekey`")
-	default:
-		a := confirmed.GetAccount()
-		return address.Encrypt(text, keys[len(keys)-1], a.GetKey(), protocol.SigningKey(a.GetKey(), a.GetSigner()))
 	}
+	if err := address.RightsIn(c.Network(), now, time.Now().UnixMilli()).CheckReaders(key); err != nil {
+		return "", nil, err
+	}
+	a := confirmed.GetAccount()
+	return address.Encrypt(text, key, a.GetKey(), protocol.SigningKey(a.GetKey(), a.GetSigner()))
 }
 
 // ErrPublicAddresses means that a network's rules are too old for encrypted addresses.

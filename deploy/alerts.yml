@@ -325,6 +325,11 @@ groups:
         expr: min((assay_keeper_grant_expiry_seconds > 0) - assay_keeper_record_time_seconds and assay_keeper_ready == 1) < 7 * 86400
         labels: {severity: ticket}
         annotations: {summary: "A grant ends within a week, or has ended. Grant it again, or revoke it."}
+      - alert: AssayAddressesRefused
+        expr: max(assay_keeper_former_address_readers and assay_keeper_ready == 1) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A reader of payout addresses has lost its right, so hosts can give none. Run assay payouts rekey."}
       - alert: AssayCreditUnmatched
         expr: assay_auditor_unmatched_credits > 0
         labels: {severity: page}

@@ -110,3 +110,13 @@ func TestAStolenDepositKeyGetsNoCashBeforeAnAlertAndADelay(t *testing.T) {
 	n.await(auditor, "assay_auditor_audited_epoch", float64(n.Epoch().GetNumber()-1))
 	alone(t, auditor).scrape(1).wantFiring()
 }
+
+func TestAReaderOfAddressesWithNoRightAlerts(t *testing.T) {
+	t.Parallel()
+	n, payer := newNetwork(t, keepertest.Options{}), signing.AtHand(ledgertest.Key("payer"))
+	get(n.AsOperator().SetPaymentsKey(t.Context(), payer.Public))
+	n.TakeAddresses(time.Hour)
+	n.prometheus().scrape(12).wantFiring()
+	get(n.AsOperator().SetPaymentsKey(t.Context(), nil))
+	n.prometheus().scrape(12).wantFiring("AssayAddressesRefused")
+}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -69,7 +68,7 @@ Unless they are given, the fee and the bond for each unit follow the reward, and
 		Args: cobra.ExactArgs(1),
 	}
 	changes := settingFlags(cmd, newClassParams(), classAsFlags)
-	force := cmd.Flags().Bool("force", false, "add a class in which a claim can cost more than it earns")
+	force := cmd.Flags().Bool("force", false, "add a class in which a claim can cost more than it earns, or whose reward looks like a typo")
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		main, err := o.ClassSettings(cmd.Context())
 		if err := cmp.Or(protocol.CheckClassName(args[0]), err); err != nil {
@@ -81,10 +80,7 @@ Unless they are given, the fee and the bond for each unit follow the reward, and
 			return err
 		}
 		followOtherSettings(p, cmd.Flags())
-		if objection := operator.CheckPay(p); objection != nil && !*force {
-			return errors.Join(objection, errors.New("nothing was changed; add --force if you mean it"))
-		}
-		o.Class = args[0]
+		o.Class, o.Cautious = args[0], !*force
 		if err := o.AddClass(cmd.Context(), p, module); err != nil {
 			return err
 		}

@@ -161,7 +161,8 @@ func (n *networkFile) sendDraft(cmd *cobra.Command, args []string, debitKeepers 
 		return err
 	}
 	defer c.Close()
-	answer, err := operator.Operator{Client: c, Cautious: !force}.SendSigned(cmd.Context(), order)
+	o := operator.Operator{Client: c, Cautious: !force}
+	answer, err := o.SendSigned(cmd.Context(), order)
 	if err != nil {
 		return safeToRepeat(err)
 	}
@@ -173,7 +174,14 @@ func (n *networkFile) sendDraft(cmd *cobra.Command, args []string, debitKeepers 
 		return exitError{exitBadAnswer, errors.New("these rows are carried out, but their file has more: repeat the command that drafted them")}
 	}
 	_, err = fmt.Fprint(cmd.OutOrStdout(), words, "It is carried out.\n")
-	return err
+	if err != nil || len(order.GetGrants()) == 0 && order.PaymentsKey == nil {
+		return err
+	}
+	readers, err := o.Readership(cmd.Context())
+	if readers.IsOutdated() {
+		cmd.PrintErrln(rekeyAdvice)
+	}
+	return carriedOutBut("the readers of addresses may be the old ones", err)
 }
 
 // courier ends the command if `assay draft send` can do the rest.

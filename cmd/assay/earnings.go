@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,16 +51,11 @@ func listPayable(cmd *cobra.Command, list func(ctx context.Context, c *client.Cl
 			return exitError{exitBadAnswer, errNobodyToPay(withheld)}
 		}
 		cmd.PrintErr(withheld)
-		if *file == "" && payable.Addresses != nil {
-			for i, row := range rows {
-				rows[i].Address = payable.Addresses[string(row.Key)]
-			}
-		}
 		if *asJSON {
-			return printAmountsJSON(cmd, rows)
+			return printAmountsJSON(cmd, payable)
 		}
 		if *file == "" {
-			return printAmounts(cmd.OutOrStdout(), rows)
+			return printAmounts(cmd.OutOrStdout(), payable)
 		}
 		if err := disk.WriteNew(*file, csvfile.FormatAmounts(rows)); err != nil {
 			return err
@@ -93,7 +89,13 @@ func describeWithheld(p operator.Payable) string {
 	return text.String()
 }
 
-func printAmounts(w io.Writer, rows []csvfile.Amount) error {
+// addressOf returns a row's address as the payer's key has read it, or else as the record has it.
+func addressOf(p operator.Payable, row csvfile.Amount) string {
+	return cmp.Or(p.Addresses[string(row.Key)], row.Address)
+}
+
+func printAmounts(w io.Writer, p operator.Payable) error {
+	rows := p.Rows
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	header := "KEY\tAMOUNT\tNAME"
 	if len(rows) > 0 && rows[0].Address != "" {
@@ -101,18 +103,18 @@ func printAmounts(w io.Writer, rows []csvfile.Amount) error {
 	}
 	fmt.Fprintln(table, header)
 	for _, row := range rows {
-		line := fmt.Sprintf("%x\t%d\t%s\t%s", row.Key, row.Amount, row.Name, row.Address)
+		line := fmt.Sprintf("%x\t%d\t%s\t%s", row.Key, row.Amount, row.Name, addressOf(p, row))
 		fmt.Fprintln(table, strings.TrimSuffix(line, "\t"))
 	}
 	return table.Flush()
 }
 
-func printAmountsJSON(cmd *cobra.Command, rows []csvfile.Amount) error {
-	objects := make([]map[string]any, len(rows))
-	for i, row := range rows {
+func printAmountsJSON(cmd *cobra.Command, p operator.Payable) error {
+	objects := make([]map[string]any, len(p.Rows))
+	for i, row := range p.Rows {
 		objects[i] = map[string]any{"key": fmt.Sprintf("%x", row.Key), "name": row.Name, "amount": row.Amount}
 		if row.Address != "" {
-			objects[i]["address"] = row.Address
+			objects[i]["address"], objects[i][csvfile.AddressColumn] = addressOf(p, row), row.Address
 		}
 	}
 	return printJSON(cmd, objects)

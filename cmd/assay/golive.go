@@ -38,7 +38,7 @@ rows are refused. Until the settlement, --cancel drops what is loaded.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.hosts, "hosts", "", "the old system's last weights and balances, as a CSV `file`")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "say what would happen, and order nothing")
-	flags.BoolVar(&f.force, "force", false, "go live though no host has joined, over a tenth of the work lacks funds, or the reward looks like a typo")
+	flags.BoolVar(&f.force, "force", false, "go live though no host has joined, over a tenth of the work lacks funds or of the hosts a row, or the reward looks like a typo")
 	flags.BoolVar(&f.cancel, "cancel", false, "drop the rows that are loaded, and stay in shadow")
 	totalFlag(cmd, f.totals, csvfile.TotalFlag, "weights")
 	totalFlag(cmd, f.totals, csvfile.BalanceFlag, "balances")
@@ -70,12 +70,16 @@ func (f *goLiveFlags) run(cmd *cobra.Command, o operator.Operator, _ []string) e
 	if plan.LiveEpoch > 0 {
 		fmt.Fprintf(out, "These rows were loaded before, for epoch %d.\n", plan.LiveEpoch)
 	} else {
+		if err := csvfile.CheckOwners(rows, plan.Owners, f.totals); err != nil {
+			return fmt.Errorf("%s: %w", f.hosts, err)
+		}
 		printSwitch(out, plan)
 	}
-	if objection := plan.Objection(); objection != nil && !f.force {
-		return fmt.Errorf("%w; %w", objection, operator.ErrNeedsForce)
-	}
+	o.Cautious = !f.force
 	if f.dryRun {
+		if err := o.CheckSwitch(cmd.Context(), plan); err != nil {
+			return err
+		}
 		fmt.Fprintln(out, "Nothing is ordered.")
 		return nil
 	}
@@ -93,6 +97,12 @@ func printSwitch(w io.Writer, plan *operator.Switch) {
 	fmt.Fprintf(w, "The balances add up to %d. An epoch of the hosts with a score would cost about %.0f.\n", plan.Balances, plan.EpochCost)
 	if plan.Small {
 		fmt.Fprintln(w, "Keepers run every sample, and will go on so until `assay params --small-below` turns committees on.")
+	}
+	if len(plan.Missing) > 0 {
+		fmt.Fprintf(w, "The file lacks %d hosts that are admitted and have not joined. They get no funds or weight, and their accounts close:\n", len(plan.Missing))
+	}
+	for _, a := range plan.Missing[:min(len(plan.Missing), mostListed)] {
+		fmt.Fprintf(w, "  %s\n", accountLabel(a))
 	}
 	if len(plan.Lockouts) > 0 {
 		fmt.Fprintf(w, "%d of those could not claim in full, which would lose %.1f%% of the work:\n", len(plan.Lockouts), 100*plan.LockedShare)

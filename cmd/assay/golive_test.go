@@ -25,6 +25,8 @@ import (
 var oldHosts = "name,weight,balance,key\nhost-0,0.1,100000\nhost-1,0.1,100000\nhost-2,0.2,100000\nhost-3,0.4,100000\n" +
 	fmt.Sprintf("stranger,0.2,9,%x\n", numberedKey(0))
 
+const idleHosts = "host-1,0,0\nhost-2,0,0\nhost-3,0,0\n"
+
 func numberedKey(i int) []byte {
 	return keys.Public(ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, 24), uint64(i))))
 }
@@ -102,10 +104,10 @@ func TestGoLiveCountsTheBondThatTheSwitchLocks(t *testing.T) {
 	// A score of 256 has a bond of 15,120, and stakes 256 more.
 	for balance, want := range map[int]string{30_495: "100.0% of the work", 30_496: ""} {
 		code := min(len(want), 1) * exitBadInput
-		expectOn(t, c, goLiveCommand(), code, want, "--dry-run", "--hosts", fileHolding(t, fmt.Sprintf("name,weight,balance\nhost-0,1,%d\n", balance)))
+		expectOn(t, c, goLiveCommand(), code, want, "--dry-run", "--hosts", fileHolding(t, fmt.Sprintf("name,weight,balance\nhost-0,1,%d\n", balance)+idleHosts))
 	}
 	expectOn(t, c, paramsCommand(), 0, "", "--min-score", "100")
-	expectOn(t, c, goLiveCommand(), exitBadInput, "could claim 184 of its 256", "--hosts", fileHolding(t, "name,weight,balance\nhost-0,1,29050\n"))
+	expectOn(t, c, goLiveCommand(), exitBadInput, "could claim 184 of its 256", "--hosts", fileHolding(t, "name,weight,balance\nhost-0,1,29050\n"+idleHosts))
 }
 
 func TestSettingsStayAsGoLiveJudgedThemUntilItsSettlement(t *testing.T) {
@@ -136,7 +138,7 @@ func TestAbsentWeightHidesNoLockoutOfThoseWhoAreThere(t *testing.T) {
 	t.Parallel()
 	c := inShadow(t)
 	playWith(c, c.Hosts[0])
-	expectOn(t, c, goLiveCommand(), 0, "", "--hosts", fileHolding(t, "name,weight,balance\nhost-0,1,50000\nhost-1,99,0\n"))
+	expectOn(t, c, goLiveCommand(), 0, "", "--hosts", fileHolding(t, "name,weight,balance\nhost-0,1,50000\nhost-1,99,0\nhost-2,0,0\nhost-3,0,0\n"))
 	playWith(c, c.Hosts[0])
 	expectOn(t, c, paramsCommand(), exitBadInput, "locks out 100.0%", "--bond-fixed", "60000")
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/signing"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 func listKeysCommand(network *networkFile) *cobra.Command {
@@ -22,11 +25,12 @@ func listKeysCommand(network *networkFile) *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		settings, err := c.GetSettings(cmd.Context(), new(pb.GetSettingsRequest))
+		settings, err := c.GetSettings(cmd.Context(), &pb.GetSettingsRequest{WithAddressKeys: true})
 		if err != nil {
 			return err
 		}
-		list := keyList{settings, protocol.OperatorKey(c.Network().GetOperatorKey(), c.Successions()), len(c.Successions()), time.Now().UnixMilli()}
+		now := time.Now().UnixMilli()
+		list := keyList{settings, protocol.OperatorKey(c.Network().GetOperatorKey(), c.Successions()), len(c.Successions()), now, address.RightsIn(c.Network(), settings, now)}
 		if *asJSON {
 			return printJSON(cmd, list.object())
 		}
@@ -41,6 +45,7 @@ type keyList struct {
 	operatorKey  []byte
 	replacements int
 	now          int64
+	rights       address.Rights
 }
 
 func (l keyList) text() string {
@@ -54,6 +59,24 @@ func (l keyList) text() string {
 			text += fmt.Sprintf("; has moved %d", protocol.Spent(g, l.now))
 		}
 		text += l.quotaText(g.GetKey()) + "\n"
+	}
+	return text + l.readersText()
+}
+
+// readersText has a line for each key that can read the payout addresses.
+func (l keyList) readersText() (text string) {
+	key := address.InForce(l.GetAddressKeys())
+	spare, _ := address.SpareOf(key)
+	for _, reader := range address.Readers(key) {
+		isReader := func(other []byte) bool { return bytes.Equal(other, reader) }
+		text += fmt.Sprintf("reader    %x", reader)
+		if isReader(spare.Key) {
+			text += ", the spare"
+		}
+		if slices.ContainsFunc(l.rights.FormerReaders(key), isReader) {
+			text += "; HAS NO RIGHT, so no address is taken before `assay payouts rekey`"
+		}
+		text += "\n"
 	}
 	return text
 }

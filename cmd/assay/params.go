@@ -76,13 +76,17 @@ func (f *paramsFlags) show(cmd *cobra.Command) error {
 		return err
 	}
 	defer c.Close()
-	reader := operator.Operator{Client: c, Class: f.class}
+	reader := f.reviewing(cmd, operator.Operator{Client: c})
 	settings, err := reader.ClassSettings(cmd.Context())
 	if err != nil {
 		return err
 	}
 	if f.dryRun {
-		if _, err := f.edit(cmd, reader, settings.GetNextParams()); err != nil {
+		module, err := f.edit(cmd, reader, settings.GetNextParams())
+		if err != nil {
+			return err
+		}
+		if err := reader.CheckParams(cmd.Context(), settings.GetNextParams(), module); err != nil {
 			return err
 		}
 		cmd.PrintErrln("This is a dry run: nothing was ordered.")
@@ -91,7 +95,7 @@ func (f *paramsFlags) show(cmd *cobra.Command) error {
 }
 
 func (f *paramsFlags) change(cmd *cobra.Command, o operator.Operator, _ []string) error {
-	o.Class = f.class
+	o = f.reviewing(cmd, o)
 	order := o.ChangeParams
 	if f.atOnce {
 		order = o.ChangeParamsAtOnce
@@ -103,7 +107,7 @@ func (f *paramsFlags) change(cmd *cobra.Command, o operator.Operator, _ []string
 	return f.print(cmd, settings)
 }
 
-// edit applies the changes to p, says what they would do, and refuses a harmful one. It returns any module that the order must bring.
+// edit applies the changes to p. It returns any module that the order must bring.
 func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params) ([]byte, error) {
 	module, err := f.changes.apply(cmd.Context(), p, o.Client.Module)
 	if err != nil {
@@ -120,20 +124,24 @@ func (f *paramsFlags) edit(cmd *cobra.Command, o operator.Operator, p *pb.Params
 			return nil, err
 		}
 	}
-	return module, o.ReviewClasses(cmd.Context(), p, module, func(review *operator.Review) error { return f.judge(cmd, review) })
+	return module, nil
 }
 
-func (f *paramsFlags) judge(cmd *cobra.Command, review *operator.Review) error {
+// reviewing returns the operator that says what a change would do, and refuses a harmful one.
+func (f *paramsFlags) reviewing(cmd *cobra.Command, o operator.Operator) operator.Operator {
+	o.Class, o.Cautious = f.class, !f.force
+	o.ShowReview = func(review *operator.Review) error { return printReview(cmd, review) }
+	return o
+}
+
+func printReview(cmd *cobra.Command, review *operator.Review) error {
 	if review.Guessed > 0 {
 		cmd.PrintErrf("%d of %d hosts have no recent score, so their weights stand in for one.\n", review.Guessed, review.Hosts)
 	}
-	if err := printLockouts(cmd.ErrOrStderr(), review); err != nil {
-		return err
+	if review.PayAfter != review.PayBefore {
+		cmd.PrintErrf("An epoch would pay about %.0f, where it now pays %.0f.\n", review.PayAfter, review.PayBefore)
 	}
-	if objection := review.Objection(); objection != nil && !f.force {
-		return errors.Join(objection, errors.New("nothing was changed; add --force if you mean it"))
-	}
-	return nil
+	return printLockouts(cmd.ErrOrStderr(), review)
 }
 
 func printLockouts(w io.Writer, review *operator.Review) error {

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -38,7 +36,10 @@ func rekeyCommand() *cobra.Command {
 		Use: "rekey", Short: "Let the keys that may debit now, and a spare key, read hosts' addresses", Args: cobra.NoArgs,
 		Long: `Make a new address key. Its readers can read all earlier addresses too, so hosts need do nothing.
 A key that is no longer a reader cannot read the addresses that are given from now on.
-"assay keys" does this after a change in who may debit, if spare.key is beside the network file.
+While a reader has lost its right, no address is taken. "assay keys" does this after a change in
+who may debit, if spare.key is beside the network file.
+
+The spare ends with the operator's key that it was kept with. A new one is then made, unless you give --spare.
 
 It needs the secret of one present reader: the spare key, the operator's, or that of --with.`,
 	}
@@ -46,53 +47,69 @@ It needs the secret of one present reader: the spare key, the operator's, or tha
 	with := cmd.Flags().StringArray("with", nil, "the `file` of a key that can read addresses now")
 	lost := cmd.Flags().Bool("lost", false, "go on though every reader's key is lost; hosts and owners must then give their addresses again")
 	cmd.RunE = f.run(func(cmd *cobra.Command, o operator.Operator, _ []string) error {
-		readers, err := f.keysAtHand(o, *with)
+		r, err := o.Readership(cmd.Context())
 		if err != nil {
 			return err
 		}
-		ring, err := operator.OpenRing(cmd.Context(), o.Client, readers...)
-		if isLocked := errors.Is(err, operator.ErrNotReader); isLocked && !*lost {
-			return fmt.Errorf("the keys at hand %w: give the spare key or the last payer's with --with; if all are lost, give --lost", err)
-		} else if !isLocked && err != nil {
-			return err
-		}
-		if err := f.checkSpare(cmd.Context(), o); err != nil && !*lost {
-			return err
-		}
-		key, err := f.nextKey(cmd, o, ring)
+		readers, err := f.keysAtHand(r, o, *with)
 		if err != nil {
 			return err
 		}
-		return setAddressKey(cmd, o, key)
+		ring := address.OpenRing(r.Keys, readers...)
+		if !ring.HasLast() && !*lost {
+			return fmt.Errorf("the keys at hand %w: give the spare key or the last payer's with --with; if all are lost, give --lost", operator.ErrNotReader)
+		}
+		if err := f.checkSpare(r); err != nil && !*lost {
+			return err
+		}
+		return f.rekey(cmd, o, r, ring, r.SpareHasEnded(false))
 	})
 	return cmd
 }
 
+const rekeyAdvice = "Now run `assay payouts rekey`, so that just the keys that may debit can read hosts' addresses."
+
 // thenRekey follows a change of rights with an address key for those who may debit now, if the spare key is at hand.
+// It only saves a step: no address is taken while a reader has lost its right.
 func (f *operating) thenRekey(act operation) operation {
 	return func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		if err := act(cmd, o, args); err != nil {
 			return err
 		}
-		return carriedOutBut("the readers of addresses may be the old ones", f.followPayers(cmd, o))
+		return f.followPayers(cmd, o, false)
 	}
 }
 
-func (f *operating) followPayers(cmd *cobra.Command, o operator.Operator) error {
-	outdated, others, err := o.OutdatedReaders(cmd.Context())
-	if !outdated {
+// followPayers is the second half of thenRekey. isNewOperator is set if the operator's key has just been replaced.
+func (f *operating) followPayers(cmd *cobra.Command, o operator.Operator, isNewOperator bool) (err error) {
+	defer func() { err = carriedOutBut("the readers of addresses may be the old ones", err) }()
+	r, err := o.Readership(cmd.Context())
+	renew := r.SpareHasEnded(isNewOperator)
+	if err != nil || !r.IsOutdated() && !renew {
 		return err
 	}
 	spare, _ := signing.ReadKey(f.network.beside().SpareKey())
-	if spare.Private == nil || o.Key().Private == nil || !isAmong(spare, others) {
-		cmd.PrintErrln("Now run `assay payouts rekey`, so that just the keys that may debit can read hosts' addresses.")
-		return nil
+	if spare.Private != nil && o.Key().Private != nil && r.MayBeSpare(spare.Public) {
+		if ring := address.OpenRing(r.Keys, spare.Private); ring.HasLast() {
+			return (&rekeying{operating: f}).rekey(cmd, o, r, ring, renew)
+		}
 	}
-	ring, err := operator.OpenRing(cmd.Context(), o.Client, spare.Private)
-	if err != nil {
-		return err
+	cmd.PrintErrln(rekeyAdvice)
+	if renew {
+		cmd.PrintErrln("Give it a new key as --spare, since the present spare was kept with the operator's last key.")
 	}
-	key, err := o.NextAddressKey(cmd.Context(), ring, spare.Public)
+	return nil
+}
+
+// rekey orders the address key that follows a ring's. With renew, spare.key is replaced if it has been a reader.
+func (f *rekeying) rekey(cmd *cobra.Command, o operator.Operator, r operator.Readership, ring *address.Ring, renew bool) error {
+	spare, _ := signing.ReadKey(f.sparePath())
+	if renew && f.spare == "" && r.HasRead(spare.Public) {
+		if err := os.Rename(f.sparePath(), f.endedSparePath(r)); err != nil {
+			return err
+		}
+	}
+	key, err := f.nextKey(cmd, o, ring)
 	if err != nil {
 		return err
 	}
@@ -109,12 +126,19 @@ func setAddressKey(cmd *cobra.Command, o operator.Operator, key *pb.AddressKey) 
 
 func (f *rekeying) sparePath() string { return cmp.Or(f.spare, f.network.beside().SpareKey()) }
 
+// endedSparePath is where a spare goes that is replaced. It may be the only reader until the next address key is on the record.
+func (f *rekeying) endedSparePath(r operator.Readership) string {
+	return fmt.Sprintf("%s.%d", f.network.beside().SpareKey(), len(r.Keys))
+}
+
 // keysAtHand returns the secrets that may open the address key in force.
-func (f *rekeying) keysAtHand(o operator.Operator, paths []string) (found []ed25519.PrivateKey, _ error) {
-	spare, _ := signing.ReadKey(f.sparePath()) // nextKey reports one that cannot be read
-	for _, key := range []signing.Key{spare, o.Key()} {
-		if key.Private != nil {
-			found = append(found, key.Private)
+func (f *rekeying) keysAtHand(r operator.Readership, o operator.Operator, paths []string) (found []ed25519.PrivateKey, _ error) {
+	if o.Key().Private != nil {
+		found = append(found, o.Key().Private)
+	}
+	for _, path := range []string{f.sparePath(), f.network.beside().SpareKey(), f.endedSparePath(r)} {
+		if spare, _ := signing.ReadKey(path); spare.Private != nil { // nextKey reports one that cannot be read
+			found = append(found, spare.Private)
 		}
 	}
 	for _, path := range paths {
@@ -128,24 +152,19 @@ func (f *rekeying) keysAtHand(o operator.Operator, paths []string) (found []ed25
 }
 
 // checkSpare refuses to replace the spare key unasked, since the one in force may be kept offline.
-func (f *rekeying) checkSpare(ctx context.Context, o operator.Operator) error {
-	_, others, err := o.OutdatedReaders(ctx)
+func (f *rekeying) checkSpare(r operator.Readership) error {
 	spare, _ := signing.ReadKey(f.sparePath())
-	if err != nil || f.spare != "" || len(others) == 0 || isAmong(spare, others) {
-		return err
+	if f.spare != "" || len(r.Spares()) == 0 || r.MayBeSpare(spare.Public) || r.SpareHasEnded(false) {
+		return nil
 	}
-	return fmt.Errorf("%s is not the spare key in force: give --spare with that key's file or public half, or with a new key's. These readers may not debit: %x",
-		f.sparePath(), others)
-}
-
-func isAmong(key signing.Key, public [][]byte) bool {
-	return slices.ContainsFunc(public, func(other []byte) bool { return bytes.Equal(other, key.Public) })
+	return fmt.Errorf("%s is not the spare key in force: give --spare with that key's file or public half, or with a new key's. It is among %x",
+		f.sparePath(), r.Spares())
 }
 
 // firstKey returns a network's first address key, or nil if it has one or takes none.
 func (f *rekeying) firstKey(cmd *cobra.Command, o operator.Operator) (*pb.AddressKey, error) {
-	lacks, err := o.LacksAddressKey(cmd.Context())
-	if err != nil || !lacks {
+	r, err := o.Readership(cmd.Context())
+	if err != nil || !r.Private || len(r.Keys) > 0 {
 		return nil, err
 	}
 	return f.nextKey(cmd, o, address.OpenRing(nil))

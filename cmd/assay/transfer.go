@@ -37,7 +37,7 @@ nothing, so repeat it whenever you are unsure. Other rows under that ID are refu
 	file := cmd.Flags().String("csv", "", "a CSV `file` with the columns amount, and name or key or both")
 	name := cmd.Flags().String("name", "", "give this name to a key that has none")
 	earnings := cmd.Flags().Bool("earnings", false, "count the amounts as earnings, which payouts pay")
-	force := cmd.Flags().Bool("force", false, "carry out an order that may take or make earnings by mistake, meets an open withdrawal, or has the ID of another role's")
+	force := cmd.Flags().Bool("force", false, "carry out an order that may take or make earnings by mistake, meets an open withdrawal, or has the ID of another role's; leave out rows that would publish an address")
 	totals := csvfile.Totals{}
 	totalFlag(cmd, totals, csvfile.TotalFlag, "amounts")
 	asJSON := jsonFlag(cmd)

@@ -6,12 +6,21 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/bank"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 // These are the look-ups of the bank that any reader may make.
 
 // AddressKeys is [bank.View.AddressKeys].
 func (v *View) AddressKeys() []*pb.AddressKey { return v.bankView().AddressKeys() }
+
+// Rights returns who may debit at a time.
+func (v *View) Rights(network *pb.Network, now int64) address.Rights {
+	return address.Rights{
+		FirstOperatorKey: network.GetOperatorKey(), Successions: v.Roster().GetSuccessions(), Recovery: v.Recovery(),
+		Grants: v.Grants(), PaymentsKey: v.PaymentsKey(), Now: now,
+	}
+}
 
 // Banned is [bank.View.Banned].
 func (v *View) Banned(r bank.Range) iter.Seq[*pb.Account] { return v.bankView().Banned(r) }

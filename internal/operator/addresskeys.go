@@ -26,7 +26,7 @@ func OpenRing(ctx context.Context, c *client.Client, readers ...ed25519.PrivateK
 		return nil, err
 	}
 	ring := address.OpenRing(keys, readers...)
-	if len(keys) > 0 && !ring.Has(uint64(len(keys))) {
+	if !ring.HasLast() {
 		return ring, ErrNotReader
 	}
 	return ring, nil
@@ -52,57 +52,93 @@ func PayableBy(ctx context.Context, c *client.Client, key signing.Key, least uin
 	return payable, err
 }
 
-// LacksAddressKey reports whether the network's rules take an address key, and it has none.
-func (o Operator) LacksAddressKey(ctx context.Context) (bool, error) {
+// Readership is who can read new addresses, and who should.
+type Readership struct {
+	address.Rights
+	// Keys are the record's address keys. Private is set if its rules take any.
+	Keys    []*pb.AddressKey
+	Private bool
+	// payers are the keys with a right to debit, or the operator's if there is none.
+	payers [][]byte
+}
+
+// Readership reads the record.
+func (o Operator) Readership(ctx context.Context) (Readership, error) {
 	now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{WithAddressKeys: true})
-	return protocol.RulesOf(now.GetEpoch()) >= protocol.Version7 && len(now.GetAddressKeys()) == 0, err
+	r := Readership{Rights: o.rightsIn(now), Keys: now.GetAddressKeys(), Private: protocol.RulesOf(now.GetEpoch()) >= protocol.Version7}
+	r.payers = [][]byte{now.GetPaymentsKey()}
+	for _, g := range now.GetGrants() {
+		r.payers = append(r.payers, g.GetKey())
+	}
+	r.payers = slices.DeleteFunc(r.payers, func(key []byte) bool { return !r.MayDebit(key) || protocol.CheckKey(key) != nil })
+	if len(r.payers) == 0 && o.Key().Joint == nil && protocol.CheckKey(r.OperatorKey()) == nil {
+		r.payers = [][]byte{r.OperatorKey()}
+	}
+	return r, err
+}
+
+func (o Operator) rightsIn(now *pb.GetSettingsResponse) address.Rights {
+	return address.RightsIn(o.Client.Network(), now, time.Now().UnixMilli())
+}
+
+// Spares returns the spare of the address key in force or, if that names none, each reader that may be it.
+func (r Readership) Spares() [][]byte {
+	key := address.InForce(r.Keys)
+	if spare, isNamed := address.SpareOf(key); isNamed {
+		return [][]byte{spare.Key}
+	}
+	return slices.DeleteFunc(address.Readers(key), r.isPayer)
+}
+
+func (r Readership) isPayer(key []byte) bool { return hasKey(r.payers, key) }
+
+func hasKey(keys [][]byte, key []byte) bool {
+	return slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(other, key) })
+}
+
+// MayBeSpare reports whether a key is one of the Spares.
+func (r Readership) MayBeSpare(key []byte) bool { return hasKey(r.Spares(), key) }
+
+// SpareHasEnded reports whether the spare was kept with an operator's key that is replaced. ifUnnamed is the answer for an address key that does not say.
+func (r Readership) SpareHasEnded(ifUnnamed bool) bool {
+	spare, isNamed := address.SpareOf(address.InForce(r.Keys))
+	if !isNamed {
+		return ifUnnamed && len(r.Keys) > 0
+	}
+	return !bytes.Equal(spare.OperatorKey, r.OperatorKey())
+}
+
+// HasRead reports whether a key is a reader of any address key.
+func (r Readership) HasRead(key []byte) bool {
+	return slices.ContainsFunc(r.Keys, func(k *pb.AddressKey) bool { return hasKey(address.Readers(k), key) })
+}
+
+// IsOutdated reports whether the readers of the address key in force are others than the payers and one spare.
+func (r Readership) IsOutdated() bool {
+	key := address.InForce(r.Keys)
+	readers := address.Readers(key)
+	lacksPayer := slices.ContainsFunc(r.payers, func(payer []byte) bool { return !hasKey(readers, payer) })
+	return key != nil && (lacksPayer || len(slices.DeleteFunc(readers, r.isPayer)) > 1 || r.CheckReaders(key) != nil)
 }
 
 // NextAddressKey makes the key that follows a ring's. Its readers are the payers and a spare key.
 func (o Operator) NextAddressKey(ctx context.Context, ring *address.Ring, spare []byte) (*pb.AddressKey, error) {
-	now, err := o.settings(ctx)
+	r, err := o.Readership(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if protocol.RulesOf(now.GetEpoch()) < protocol.Version7 {
+	if !r.Private {
 		return nil, client.ErrPublicAddresses
 	}
-	return ring.NextKey(append(o.payers(now), spare)...)
+	return ring.NextKey(address.Spare{Key: spare, OperatorKey: r.OperatorKey()}, r.payers...)
 }
 
-// payers returns the keys that may debit, or the operator's if none may.
-func (o Operator) payers(now *pb.GetSettingsResponse) [][]byte {
-	payers := [][]byte{now.GetPaymentsKey()}
-	for _, g := range now.GetGrants() {
-		if protocol.CheckGrant(g.GetKey(), g, time.Now().UnixMilli(), pb.Right_RIGHT_DEBIT) == nil {
-			payers = append(payers, g.GetKey())
-		}
+// refuseFormerReaders judges an order with an address key.
+func (o Operator) refuseFormerReaders(_ context.Context, now *pb.GetSettingsResponse, order *pb.Order) error {
+	if former := o.rightsIn(now).FormerReaders(order.GetAddressKey()); len(former) > 0 {
+		return fmt.Errorf("key %x would read addresses, and has lost its right since this order was made: run `assay payouts rekey` again", former[0])
 	}
-	isNoKey := func(key []byte) bool { return protocol.CheckKey(key) != nil }
-	payers = slices.DeleteFunc(payers, isNoKey)
-	if len(payers) == 0 && o.Key().Joint == nil {
-		payers = append(payers, o.Key().Public)
-	}
-	return payers
-}
-
-// OutdatedReaders reports whether the readers of the address key in force are others than the payers and one spare.
-// It also returns those that are no payers.
-func (o Operator) OutdatedReaders(ctx context.Context) (outdated bool, others [][]byte, _ error) {
-	now, err := o.Client.GetSettings(ctx, &pb.GetSettingsRequest{WithAddressKeys: true})
-	keys := now.GetAddressKeys()
-	if len(keys) == 0 {
-		return false, nil, err
-	}
-	lacking := o.payers(now)
-	for _, c := range keys[len(keys)-1].GetCopies() {
-		if at := slices.IndexFunc(lacking, func(key []byte) bool { return bytes.Equal(key, c.GetReader()) }); at >= 0 {
-			lacking = slices.Delete(lacking, at, at+1)
-		} else {
-			others = append(others, c.GetReader())
-		}
-	}
-	return len(lacking) > 0 || len(others) > 1, others, nil
+	return nil
 }
 
 // SetAddressKey has new addresses encrypted to a key from NextAddressKey.

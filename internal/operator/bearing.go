@@ -120,13 +120,14 @@ func (b Bearing) advice() (steps []string) {
 
 // refuseOddRoster keeps a Cautious operator from giving up the protection against a liar. A network that was founded
 // with an odd number and states no sites is let through: programs for version 6 pass through six when they add and then remove.
-func (o Operator) refuseOddRoster(ctx context.Context, genesis *pb.Checkpoint, from, to []*pb.Keeper) error {
+func (o Operator) refuseOddRoster(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) error {
+	from, to := now.GetRoster().GetKeepers(), order.GetRoster().GetKeepers()
 	isAdvised := func(keepers []*pb.Keeper) bool { return len(keepers) >= advisedKeepers && len(keepers)%2 == 0 }
 	if !o.Cautious || !isAdvised(from) || len(to)%2 == 0 {
 		return nil
 	}
 	o.knownRelays(ctx) // the sites come with them
-	if !isAdvised(genesis.GetRoster().GetKeepers()) && o.Client.Relays().GetSites() == nil {
+	if !isAdvised(o.genesis.GetRoster().GetKeepers()) && o.Client.Relays().GetSites() == nil {
 		return nil
 	}
 	return fmt.Errorf("among %d keepers one that lies can fork the record, which among the present %d it cannot; "+

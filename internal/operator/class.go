@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -26,9 +27,6 @@ func (o Operator) orderOnClass(ctx context.Context, order *pb.Order) error {
 	if err != nil {
 		return err
 	}
-	if err := o.refuseLossOfWeight(now); err != nil && order.GetRetireClass() {
-		return err
-	}
 	order.Class = o.Class
 	next := protocol.FindClass(now.GetNextClasses(), o.Class)
 	if next == nil && order.GetRetireClass() && protocol.RulesOf(now.GetEpoch()) >= protocol.Version6 {
@@ -42,12 +40,26 @@ func (o Operator) orderOnClass(ctx context.Context, order *pb.Order) error {
 }
 
 // refuseLossOfWeight refuses to retire a class that has hosts, unless that is ordered already.
-func (o Operator) refuseLossOfWeight(now *pb.GetSettingsResponse) error {
+func (o Operator) refuseLossOfWeight(_ context.Context, now *pb.GetSettingsResponse, _ *pb.Order) error {
 	hosts := protocol.Validators(now.GetEpoch(), o.Class)
 	if !o.Cautious || hosts == 0 || protocol.FindClass(now.GetNextClasses(), o.Class) == nil {
 		return nil
 	}
 	return fmt.Errorf("the %d hosts of class %s would lose their weight; %w", hosts, o.Class, ErrNeedsForce)
+}
+
+// refuseUnsoundClass judges a new class. Its units are its own, so a reward is doubted only if both a unit and the same work earn far more than in the main one.
+func (o Operator) refuseUnsoundClass(ctx context.Context, main *pb.Params, order *pb.Order) error {
+	if !o.Cautious {
+		return nil
+	}
+	p := order.GetParams()
+	objection := CheckPay(p)
+	if fullReward(p) > typoFactor*max(fullReward(main), fullReward(protocol.DefaultParams())) {
+		timed := o.effortsOf(ctx, p, order.GetModule(), main)
+		objection = errors.Join(objection, recent{main}.checkReward(p, timed, fullReward))
+	}
+	return needsForce(objection)
 }
 
 // changeClass is ChangeParams for a class other than the main one. It is refused if another order changes the class meanwhile.

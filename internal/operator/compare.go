@@ -137,14 +137,15 @@ func (o Operator) Compare(ctx context.Context, rows []csvfile.MarketRow) ([]Comp
 	if err != nil {
 		return nil, err
 	}
-	return m.compare(rows)
-}
-
-func (m *survey) compare(rows []csvfile.MarketRow) (all []Compared, _ error) {
 	accounts, err := m.accountsOf(rows)
 	if err != nil {
 		return nil, err
 	}
+	return m.compare(rows, accounts), nil
+}
+
+// compare takes each row's account, or nil.
+func (m *survey) compare(rows []csvfile.MarketRow, accounts []*pb.Account) (all []Compared) {
 	var oldTotal, newTotal float64
 	listed := map[*pb.Account]bool{}
 	add := func(a *pb.Account, row csvfile.MarketRow, state string) {
@@ -179,7 +180,7 @@ func (m *survey) compare(rows []csvfile.MarketRow) (all []Compared, _ error) {
 		c.OldShare, c.NewShare = percent(c.OldShare, oldTotal), percent(c.NewShare, newTotal)
 		c.Change = percent(c.NewShare-c.OldShare, c.OldShare)
 	}
-	return all, nil
+	return all
 }
 
 // percent is 0 of a whole that is 0.

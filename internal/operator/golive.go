@@ -6,15 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 	"kestrelgrid.example/assay/internal/operator/csvfile"
-	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle"
 )
 
 // The record says which list is being loaded and how far it has come, so going live keeps nothing on this machine, and needs no IDs.
@@ -32,6 +29,10 @@ type Switch struct {
 	// Lockouts are the hosts with scores that could not claim those in full, and LockedShare is the part of all work that they would lose.
 	Lockouts    []Lockout
 	LockedShare float64
+	// Missing are the hosts with an account and no score that the file lacks. Going live closes their accounts.
+	Missing []*pb.Account
+	// Owners has, for each of the file's rows, the place of its owner's row, or -1.
+	Owners []int
 	// Small is set if too few hosts have scores for the main class to have committees.
 	Small bool
 
@@ -49,33 +50,12 @@ func (s *Switch) Objection() error {
 		return errors.New("no host of the file has had a claim accepted lately")
 	case s.LockedShare > maxLockedShare:
 		return fmt.Errorf("%.1f%% of the work could not be claimed", 100*s.LockedShare)
+	case float64(len(s.Missing)) > maxLockedShare*float64(len(s.Missing)+len(s.Compared)):
+		return fmt.Errorf("the file lacks %d admitted hosts, and so may be cut short", len(s.Missing))
 	case s.EpochCost > float64(s.Balances):
 		return errors.New("one epoch would pay more than all hosts hold, which looks like a typo in the reward; see `assay params`")
 	}
 	return nil
-}
-
-// wholeWeights returns a file's weights as they are, if the rules can take them so, and otherwise in proportion.
-func wholeWeights(rows []csvfile.MarketRow) []uint64 {
-	scale, whole := 1.0, make([]uint64, len(rows))
-	largest := slices.MaxFunc(rows, func(a, b csvfile.MarketRow) int { return cmp.Compare(a.Weight, b.Weight) }).Weight
-	if largest > puzzle.MaxScore || slices.ContainsFunc(rows, func(row csvfile.MarketRow) bool { return row.Weight != math.Trunc(row.Weight) }) {
-		scale = puzzle.MaxScore / largest
-	}
-	for i, row := range rows {
-		whole[i] = uint64(math.Ceil(row.Weight * scale))
-	}
-	return whole
-}
-
-// listHash stands for a file's rows in any order. It reads no account, so it stays the same after some have closed.
-func listHash(rows []csvfile.MarketRow, whole []uint64) []byte {
-	hashes := make([][]byte, len(rows))
-	for i, row := range rows {
-		hashes[i] = canon.New("import-row").Text(row.Name).Bytes(row.Key).Uint(row.Balance).Uint(whole[i]).Sum()
-	}
-	slices.SortFunc(hashes, bytes.Compare)
-	return canon.New("import-list").Bytes(slices.Concat(hashes...)).Sum()
 }
 
 // liveEpochOf returns the first paid epoch if a list is on the record whole, or 0 if it can still be loaded.
@@ -112,49 +92,38 @@ func (o Operator) PlanSwitch(ctx context.Context, rows []csvfile.MarketRow) (_ *
 		s.orders = []*pb.Order{{GoLive: &pb.GoLive{ListHash: s.hash, Length: uint32(len(rows)), Rows: empty}}}
 		return s, nil
 	}
-	m, err := o.readSurvey(ctx, s.now)
+	list, admissions, err := o.assess(ctx, s, rows, whole)
 	if err != nil {
 		return nil, err
 	}
-	if s.Compared, err = m.compare(rows); err != nil {
-		return nil, err
-	}
-	list, admissions, err := m.importList(rows, whole)
-	if err != nil {
-		return nil, err
-	}
-	s.foresee(m, list)
 	for some := range slices.Chunk(admissions, protocol.MaxTransfers) {
 		s.orders = append(s.orders, &pb.Order{Transfers: some})
 	}
 	// With all rows loaded, the last is sent again. That voids a cancellation which is still on its way.
 	first := min(s.now.GetShadowRows(), uint32(len(list)-1))
 	for some := range slices.Chunk(list[first:], protocol.MaxTransfers) {
-		s.orders = append(s.orders, &pb.Order{GoLive: &pb.GoLive{ListHash: s.hash, Length: uint32(len(list)), FirstRow: first, Rows: some}})
+		part := &pb.GoLive{ListHash: s.hash, Length: uint32(len(list)), FirstRow: first, Rows: some}
+		// The rules then refuse rows that were judged by other settings, however late those change.
+		s.orders = append(s.orders, &pb.Order{GoLive: part, ReplacesParams: protocol.ParamsHash(s.now.GetNextParams())})
 		first += uint32(len(some))
 	}
 	return s, nil
 }
 
-// importList returns a file's rows as the record takes them, and the transfers that admit the hosts which have no account yet.
-func (m *survey) importList(rows []csvfile.MarketRow, whole []uint64) (list []*pb.ImportRow, admissions []*pb.Transfer, _ error) {
+// assess notes in a switch what some rows would do, and returns their importList.
+func (o Operator) assess(ctx context.Context, s *Switch, rows []csvfile.MarketRow, whole []uint64) (list []*pb.ImportRow, admissions []*pb.Transfer, _ error) {
+	m, err := o.readSurvey(ctx, s.now)
+	if err != nil {
+		return nil, nil, err
+	}
 	accounts, err := m.accountsOf(rows)
 	if err != nil {
 		return nil, nil, err
 	}
-	for i, row := range rows {
-		switch {
-		case accounts[i] != nil:
-			row.Key = accounts[i].GetKey()
-		case row.Key == nil:
-			return nil, nil, fmt.Errorf("line %d: no account is named %q: give its key, or delete the row", row.Line, row.Name)
-		default:
-			admissions = append(admissions, &pb.Transfer{Host: row.Key, Name: row.Name})
-		}
-		list = append(list, &pb.ImportRow{Host: row.Key, Balance: row.Balance, Weight: whole[i]})
-	}
-	slices.SortFunc(list, func(a, b *pb.ImportRow) int { return bytes.Compare(a.GetHost(), b.GetHost()) })
-	return list, admissions, nil
+	s.Compared, s.Owners = m.compare(rows, accounts), ownersOf(accounts)
+	list, admissions, err = importList(rows, accounts, m.fairToLatecomers(accounts, whole))
+	s.foresee(m, list)
+	return list, admissions, err
 }
 
 // foresee sees who could claim how much in the first paid epoch.
@@ -163,6 +132,12 @@ func (s *Switch) foresee(m *survey, list []*pb.ImportRow) {
 	for _, row := range list {
 		s.Balances += row.GetBalance()
 		balances[string(row.GetHost())] = row.GetBalance()
+	}
+	for _, a := range m.accounts {
+		_, isListed := balances[string(a.GetKey())]
+		if score, _ := m.scoreOf(a); !isListed && score == 0 && a.GetNonce() == 0 { // an owner has a nonce
+			s.Missing = append(s.Missing, a)
+		}
 	}
 	var lost float64
 	for _, name := range protocol.Classes(m.now.GetEpoch()) {
@@ -202,14 +177,15 @@ func (c classSurvey) claimableWith(a *pb.Account, balance uint64) (score uint64,
 
 // GoLive loads the rows of a switch that the record lacks, and returns the first paid epoch. One signing covers all its orders.
 func (o Operator) GoLive(ctx context.Context, s *Switch) (liveEpoch uint64, _ error) {
+	o.plan = s
+	if err := o.CheckSwitch(ctx, s); err != nil {
+		return 0, err
+	}
 	var papers []*pb.Paper
 	for _, order := range s.orders {
 		papers = append(papers, o.paperOf(s.now, order))
 	}
 	if err := o.Sign(ctx, nil, papers...); err != nil {
-		return 0, err
-	}
-	if err := o.checkStillJudged(ctx, s); err != nil {
 		return 0, err
 	}
 	var refusal error
@@ -232,17 +208,52 @@ func (o Operator) GoLive(ctx context.Context, s *Switch) (liveEpoch uint64, _ er
 	return 0, cmp.Or(refusal, pb.Refuse(pb.Reason_REASON_CONFLICT, "going live was cancelled meanwhile, so the network stays in shadow"))
 }
 
-// checkStillJudged refuses a switch if the settings have changed during its signing, which may take days.
-func (o Operator) checkStillJudged(ctx context.Context, s *Switch) error {
+// CheckSwitch judges a switch whole, as its orders will be. It orders nothing.
+func (o Operator) CheckSwitch(ctx context.Context, s *Switch) error {
+	o.plan = s
+	return o.judge(ctx, s.now, s.orders[len(s.orders)-1])
+}
+
+// refuseUnsoundSwitch judges rows that go live by the plan that they are part of, or else by themselves.
+func (o Operator) refuseUnsoundSwitch(ctx context.Context, _ *pb.GetSettingsResponse, order *pb.Order) error {
+	part, s := order.GetGoLive(), o.plan
+	if part.GetCancel() || s == nil && !o.Cautious {
+		return nil
+	}
 	now, err := o.settings(ctx)
-	if err != nil || s.LiveEpoch > 0 {
+	if err != nil {
 		return err
+	}
+	if liveEpoch, other := liveEpochOf(now, part.GetListHash()); liveEpoch > 0 || other != nil {
+		return nil //nolint:nilerr // these rows would change nothing, which the keepers say
+	}
+	if s == nil {
+		if s, err = o.planOf(ctx, now, part); err != nil {
+			return err
+		}
 	}
 	sameClass := func(a, b *pb.Class) bool { return proto.Equal(a.GetParams(), b.GetParams()) }
 	if !proto.Equal(now.GetNextParams(), s.now.GetNextParams()) || !slices.EqualFunc(now.GetNextClasses(), s.now.GetNextClasses(), sameClass) {
-		return fmt.Errorf("%w: the settings have changed since the balances were judged, so repeat the command", ErrNotSent)
+		return errors.New("the settings have changed since the balances were judged, so repeat the command")
+	}
+	if objection := s.Objection(); objection != nil && o.Cautious {
+		return fmt.Errorf("%w; %w", objection, ErrNeedsForce)
 	}
 	return nil
+}
+
+// planOf foresees going live with the rows of one order.
+func (o Operator) planOf(ctx context.Context, now *pb.GetSettingsResponse, part *pb.GoLive) (*Switch, error) {
+	if len(part.GetRows()) < int(part.GetLength()) {
+		return nil, fmt.Errorf("these rows are only part of a list, and cannot be judged alone: repeat `assay go-live`, or %w", ErrNeedsForce)
+	}
+	var rows []csvfile.MarketRow
+	for _, row := range part.GetRows() {
+		rows = append(rows, csvfile.MarketRow{Key: row.GetHost(), Weight: float64(row.GetWeight()), Balance: row.GetBalance()})
+	}
+	s := &Switch{now: now}
+	_, _, err := o.assess(ctx, s, rows, wholeWeights(rows))
+	return s, err
 }
 
 // CancelSwitch drops the rows that are loaded, and voids any that are on their way.

@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator/signing"
@@ -23,14 +24,23 @@ type Operator struct {
 	// Offline is the key that signs if Signer has none. Courier takes drafts to it.
 	Offline signing.Key
 	Courier signing.Courier
-	// Cautious makes Transfer, Activate, RetireClass, ForgetBackup, ChangeKeepers and SendSigned refuse likely slips, with ErrNeedsForce.
+	// Cautious has orders that are likely slips refused, with ErrNeedsForce.
 	Cautious bool
 	// Safeguards are those that a new debit must have.
 	Safeguards []Safeguard
+	// ShowReview, if set, sees what a change of settings would do.
+	ShowReview func(*Review) error
 	// Paying marks debits as payouts, which are meant to take earnings.
 	Paying bool
 	// Class is the one whose settings it changes and reviews.
 	Class string
+
+	// These are what a command knows beside its order, for the judge. All may be unset.
+	genesis  *pb.Checkpoint
+	plan     *Switch
+	patience time.Duration
+	// withholds has a new debit leave out the rows that would publish an address.
+	withholds bool
 }
 
 // With returns the operator that signs with a key.
@@ -52,10 +62,16 @@ func (o Operator) IsOperatorBy(chain []*pb.Succession) bool {
 	return bytes.Equal(o.Key().Public, protocol.OperatorKey(o.Client.Network().GetOperatorKey(), chain))
 }
 
-// Sign has the key sign papers. others are any further keys that the papers name.
+// Sign has the key sign papers. others are any further keys that the papers name. An order is judged before it goes into a draft.
 func (o Operator) Sign(ctx context.Context, others []signing.Key, papers ...*pb.Paper) error {
 	for _, p := range papers {
 		p.Key = o.Key().Public
+		if p.GetOrder() == nil || o.Key().Private != nil {
+			continue
+		}
+		if err := o.judge(ctx, nil, p.GetOrder()); err != nil {
+			return err
+		}
 	}
 	return signing.SignPapers(ctx, o.Signer.Network, append([]signing.Key{o.Key()}, others...), o.Courier, papers...)
 }

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 // makeRepeat gives an order the content that was carried out under its ID, or fails if its rows do not stand for that.
@@ -44,7 +45,7 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, past *pb.Past
 	if err != nil {
 		return err
 	}
-	if named && past.GetEpoch() < now.GetEpoch().GetNumber() {
+	if (named || slices.ContainsFunc(given, isWithheld)) && past.GetEpoch() < now.GetEpoch().GetNumber() {
 		first, err := o.carriedOut(ctx, past)
 		if err != nil {
 			return errNeedsEpoch(past, err)
@@ -105,5 +106,7 @@ func standsFor(given, ordered *pb.Transfer) bool {
 		host := protocol.CanonicalHost(given.GetName())
 		sameHost = sameHost || host == fmt.Sprintf("%x", ordered.GetHost()) || slices.Contains(names, host)
 	}
-	return sameHost && given.GetCredit() == ordered.GetCredit() && given.GetDebit() == ordered.GetDebit() && given.GetAddress() == ordered.GetAddress()
+	// A public address that has been replaced since is withheld now, and was not then.
+	sameAddress := given.GetAddress() == ordered.GetAddress() || isWithheld(given) && address.Exposes(ordered.GetAddress(), nil)
+	return sameHost && sameAddress && given.GetCredit() == ordered.GetCredit() && given.GetDebit() == ordered.GetDebit()
 }

@@ -26,7 +26,9 @@ type Review struct {
 	Hosts       int
 	LockedShare float64
 	// Guessed counts those with no recent score, whose weight was taken for one.
-	Guessed                int
+	Guessed int
+	// PayBefore and PayAfter are what all hosts would earn in an epoch without the change, and with it.
+	PayBefore, PayAfter    float64
 	unpaid, typo, unjudged error
 }
 
@@ -61,25 +63,34 @@ func (o Operator) Review(ctx context.Context, proposed *pb.Params, module []byte
 		return nil, err
 	}
 	if next := now.GetNextParams(); proposed.GetPuzzle() != next.GetPuzzle() {
-		source := func(ctx context.Context, kind string) ([]byte, error) {
-			if kind == proposed.GetPuzzle() {
-				return module, nil
-			}
-			return o.Client.Module(ctx, kind)
-		}
 		open := now.GetEpoch().GetParams()
-		speeds.efforts = timeEfforts(ctx, source, proposed, next, open, cmp.Or(speeds.newest, now.GetTableOrigin().GetParams(), open))
+		speeds.efforts = o.effortsOf(ctx, proposed, module, next, open, cmp.Or(speeds.newest, now.GetTableOrigin().GetParams(), open))
 	}
 	return review(now, accounts, speeds, proposed), nil
 }
 
-// ReviewClasses has judge see the Review of the operator's Class, and of each other class whose timetable the settings change.
-func (o Operator) ReviewClasses(ctx context.Context, proposed *pb.Params, module []byte, judge func(*Review) error) error {
-	r, err := o.Review(ctx, proposed, module)
-	if err != nil {
-		return err
+// effortsOf times the puzzles of proposed settings and of others. module is that of the proposed ones, if the record lacks it.
+func (o Operator) effortsOf(ctx context.Context, proposed *pb.Params, module []byte, others ...*pb.Params) efforts {
+	source := func(ctx context.Context, kind string) ([]byte, error) {
+		if kind == proposed.GetPuzzle() && module != nil {
+			return module, nil
+		}
+		return o.Client.Module(ctx, kind)
 	}
-	if err := judge(r); err != nil || o.Class != protocol.MainClass {
+	return timeEfforts(ctx, source, append([]*pb.Params{proposed}, others...)...)
+}
+
+// CheckParams judges new settings as their order would be: by the Review of the operator's Class, and of each other class
+// whose timetable they change. It needs no key.
+func (o Operator) CheckParams(ctx context.Context, proposed *pb.Params, module []byte) error {
+	r, err := o.Review(ctx, proposed, module)
+	if err == nil && o.ShowReview != nil {
+		err = o.ShowReview(r)
+	}
+	if err == nil && o.Cautious {
+		err = needsForce(r.Objection())
+	}
+	if err != nil || o.Class != protocol.MainClass {
 		return err
 	}
 	now, err := o.settings(ctx)
@@ -89,28 +100,43 @@ func (o Operator) ReviewClasses(ctx context.Context, proposed *pb.Params, module
 			continue
 		}
 		o.Class = class.GetName()
-		if err := o.ReviewClasses(ctx, p, nil, judge); err != nil {
+		if err := o.CheckParams(ctx, p, nil); err != nil {
 			return fmt.Errorf("in class %s: %w", o.Class, err)
 		}
 	}
 	return err
 }
 
-// refuseHarm reviews an order that replaces the next epoch's settings. Any other adds a class, which has no hosts, or changes nothing.
-func (o Operator) refuseHarm(ctx context.Context, order *pb.Order, now *pb.GetSettingsResponse) error {
+// refuseHarm judges an order with settings. One that was made from others than the next epoch's is left for the keepers to refuse.
+func (o Operator) refuseHarm(ctx context.Context, _ *pb.GetSettingsResponse, order *pb.Order) error {
+	if !o.Cautious && o.ShowReview == nil {
+		return nil
+	}
+	now, err := o.settings(ctx) // a further try has the first one's date, and so its record
+	if err != nil {
+		return err
+	}
 	next := now.GetNextParams()
 	if o.Class != protocol.MainClass {
 		next = protocol.FindClass(now.GetNextClasses(), o.Class).GetParams()
 	}
-	if !o.Cautious || next == nil || !bytes.Equal(order.GetReplacesParams(), protocol.ParamsHash(next)) {
+	switch {
+	case next == nil:
+		return o.refuseUnsoundClass(ctx, now.GetNextParams(), order)
+	case len(order.GetReplacesParams()) > 0 && !bytes.Equal(order.GetReplacesParams(), protocol.ParamsHash(next)):
+		return nil
+	case len(order.GetReplacesParams()) == 0 && o.Class != protocol.MainClass:
+		return nil // it adds a class that exists
+	}
+	return o.CheckParams(ctx, order.GetParams(), order.GetModule())
+}
+
+// needsForce returns nil for no objection.
+func needsForce(objection error) error {
+	if objection == nil {
 		return nil
 	}
-	return o.ReviewClasses(ctx, order.GetParams(), order.GetModule(), func(r *Review) error {
-		if objection := r.Objection(); objection != nil {
-			return errors.Join(objection, ErrNeedsForce)
-		}
-		return nil
-	})
+	return errors.Join(objection, fmt.Errorf("nothing was changed; %w", ErrNeedsForce))
 }
 
 // hostsOf returns the accounts with weight in a class. A host that is leased or paused will come back, so its excused weight is put back.
@@ -142,10 +168,10 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 	})
 	var locked, total uint64
 	var losers int
-	var epochCost float64
 	for i, a := range accounts {
 		total += a.GetWeight()
-		epochCost += float64(changed.reward(a, proposed))
+		r.PayBefore += float64(unchanged.reward(a, next))
+		r.PayAfter += float64(changed.reward(a, proposed))
 		if before[i] == "" && after[i] != "" {
 			r.Lockouts = append(r.Lockouts, Lockout{a, after[i]})
 			locked += a.GetWeight()
@@ -154,7 +180,7 @@ func review(now *pb.GetSettingsResponse, accounts []*pb.Account, speeds measured
 			losers++
 		}
 	}
-	r.typo = errors.Join(r.typo, past.checkFirstReward(proposed, epochCost))
+	r.typo = errors.Join(r.typo, past.checkFirstReward(proposed, r.PayAfter))
 	if protocol.InShadow(now.GetShadow()) && now.GetShadow().GetLength() > 0 && !proto.Equal(proposed, next) {
 		r.unjudged = errors.New("go-live has judged its balances by the present settings: run `assay go-live --cancel`, change them, and go live again")
 	}

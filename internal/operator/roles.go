@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -60,10 +61,10 @@ func differs(err error) bool {
 	return pb.ReasonOf(err) == pb.Reason_REASON_CONFLICT || pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
 }
 
-// refuseSharedID doubts a new order by the operator's key beside another role's, since that key often steps in for a service.
-// Payouts and granted keys run unattended, so a thief could stop them this way.
-func (o Operator) refuseSharedID(now *pb.GetSettingsResponse) error {
-	if !o.Cautious || o.Paying || o.grant(now) != nil || len(now.GetOtherOrders()) == 0 {
+// refuseSharedID doubts a new order beside another role's, if it is by the operator's key, which often steps in for a service,
+// or of a file in parts, whose rows keepers compare only part by part. Any other runs unattended, so a thief could stop it this way.
+func (o Operator) refuseSharedID(now *pb.GetSettingsResponse, order *pb.Order) error {
+	if o.Paying || len(now.GetOtherOrders()) == 0 || o.grant(now) != nil && !csvfile.HasLaterPart(order) {
 		return nil
 	}
 	past := now.GetOtherOrders()[0]

@@ -32,6 +32,7 @@ type Change struct {
 // roster already just gets its files again.
 func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.Roster, joined uint64, err error) {
 	o.Client.KnowFounders(change.Genesis)
+	o.genesis = change.Genesis
 	now, err := o.settings(ctx)
 	if err != nil {
 		return nil, 0, err
@@ -50,9 +51,6 @@ func (o Operator) ChangeKeepers(ctx context.Context, change Change) (roster *pb.
 		}
 	}
 	if !slices.Equal(setup.IDs(keepers), setup.IDs(roster.GetKeepers())) {
-		if err := o.refuseOddRoster(ctx, change.Genesis, now.GetRoster().GetKeepers(), keepers); err != nil {
-			return nil, 0, err
-		}
 		if roster, err = o.orderKeepers(ctx, now, keepers); err != nil {
 			return nil, 0, err
 		}

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,9 +10,6 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// A command that writes a draft ends before its order is signed. So every check that follows the signing belongs in send,
-// which orders pass whether their key is at hand or not.
-
 // ErrNotFinal marks the refusal of a key that has no right to its order. Such a key cannot void an ID, or any stranger could.
 var ErrNotFinal = errors.New("an earlier try under this ID may still count, so repeat it with a key that has the right")
 
@@ -22,37 +18,27 @@ var ErrNotFinal = errors.New("an earlier try under this ID may still count, so r
 var ErrNotSent = errors.New("the signed order is not sent, and this does not void it")
 
 // SendSigned has an order from a draft carried out. It needs no key.
-func (o Operator) SendSigned(ctx context.Context, order *pb.Order) (_ *pb.PostOrderResponse, err error) {
+func (o Operator) SendSigned(ctx context.Context, order *pb.Order) (*pb.PostOrderResponse, error) {
 	o = o.With(signing.Key{Public: protocol.SigningKey(o.Client.Network().GetOperatorKey(), order.GetSigner())})
 	if order.GetRecovery().GetTakeOver() {
 		o.Client = o.Client.OfTheFile()
 	}
-	var now *pb.GetSettingsResponse
-	if order.HoldEpoch != nil {
-		now, err = o.Client.GetSettingsForHold(ctx)
-	} else {
-		now, err = o.settingsWith(ctx, order.GetId())
-	}
+	now, err := o.recordFor(ctx, order)
 	if err != nil {
 		return nil, err
-	}
-	if past := protocol.FindRepeated(ordersIn(now), order); past != nil {
-		chooseOrder(now, past)
 	}
 	return o.send(ctx, now, order)
 }
 
-// send posts a signed order, and judges the answer. now is the record from before.
+// send judges a signed order, posts it, and checks its effect. now is the record from before.
 func (o Operator) send(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) (*pb.PostOrderResponse, error) {
 	if now.GetOrder() == nil && protocol.Moved(order, nil) != impossibleAmount {
 		if err := o.Client.CheckDebitKeepers(ctx, order); err != nil {
 			return nil, fmt.Errorf("this try has debited nothing, as too few keepers could confirm it; start the others, or give a lower --keepers: %w", err)
 		}
 	}
-	if now.GetOrder() == nil && o.Key().Private == nil {
-		if err := o.judgeAgain(ctx, order, now); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
-		}
+	if err := o.judgeSigned(ctx, now, order); err != nil {
+		return nil, err
 	}
 	answer, err := o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: order})
 	switch reason := pb.ReasonOf(err); {
@@ -66,23 +52,13 @@ func (o Operator) send(ctx context.Context, now *pb.GetSettingsResponse, order *
 	return answer, o.checkEffect(ctx, now, order)
 }
 
-// judgeAgain repeats the checks from before the signing, which may have taken days.
-func (o Operator) judgeAgain(ctx context.Context, order *pb.Order, now *pb.GetSettingsResponse) error {
-	open := now.GetEpoch()
-	o.Class = order.GetClass()
-	switch {
-	case order.GetRetireClass():
-		return o.refuseLossOfWeight(now)
-	case order.GetParams() != nil:
-		return o.refuseHarm(ctx, order, now)
-	case len(order.GetTransfers()) > 0:
-		return o.refuseSlips(ctx, order, open)
-	case order.GetUpgrade().GetVersion() > protocol.RulesOf(open):
-		r, err := SurveyReadiness(ctx, o.Client, surveyWait)
-		if err != nil || r.Rules >= order.GetUpgrade().GetVersion() {
-			return err
-		}
-		return cmp.Or(r.Obstacle(), o.refuseRisks(r))
+// judgeSigned reads the record again for an order that was signed elsewhere, as that may have taken days.
+func (o Operator) judgeSigned(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) error {
+	if o.Key().Private != nil {
+		return o.judge(ctx, now, order)
+	}
+	if err := o.judge(ctx, nil, order); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
 	return nil
 }

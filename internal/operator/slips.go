@@ -3,8 +3,8 @@ package operator
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -17,18 +17,22 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// ErrNeedsForce means that an order is likely to be a slip.
-var ErrNeedsForce = errors.New("add --force if you mean it")
-
 // rowsAtOnce is how many rows have their statements read at once.
 const rowsAtOnce = 8
 
-// refuseSlips refuses a new order that may take or make earnings by mistake. Its transfers have their keys.
-func (o Operator) refuseSlips(ctx context.Context, order *pb.Order, open *pb.Epoch) error {
+// refuseSlips refuses a new order that may move funds twice, publish an address, or take or make earnings by mistake. Its transfers have their keys.
+func (o Operator) refuseSlips(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) error {
+	if !o.Cautious {
+		return nil
+	}
+	if err := o.refuseSharedID(now, order); err != nil {
+		return err
+	}
+	open := now.GetEpoch()
 	isDebit := slices.ContainsFunc(order.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 })
 	switch {
-	case !o.Cautious || order.GetTransfers()[0].GetAddress() != "":
-		return nil
+	case order.GetTransfers()[0].GetAddress() != "":
+		return o.refuseExposure(ctx, open, order)
 	case isDebit && !order.GetEarnings():
 		return o.refuseUnclearDebits(ctx, order, open)
 	case !isDebit && order.GetEarnings():
@@ -78,7 +82,7 @@ func (o Operator) refuseUnclearDebit(ctx context.Context, t *pb.Transfer, a *pb.
 	if earnings == 0 || t.GetDebit() >= protocol.Total(a) {
 		return nil
 	}
-	credit, err := o.findLine(ctx, t.GetHost(), pb.LineKind_LINE_KIND_CREDIT, t.GetDebit(), open)
+	credit, err := o.findCredit(ctx, t.GetHost(), t.GetDebit(), open)
 	if credit == nil {
 		return err
 	}
@@ -86,13 +90,22 @@ func (o Operator) refuseUnclearDebit(ctx context.Context, t *pb.Transfer, a *pb.
 		"if it pays earnings, add --earnings; or, unless it equals the last credit, %w", t.GetHost(), earnings, credit.GetOrder(), ErrNeedsForce)
 }
 
-// refuseLargeEarnings refuses a credit that makes more earnings than an epoch does, beside those that may undo a debit.
+// refuseLargeEarnings refuses a credit that makes more earnings than an epoch does, beside the rows that undo a debit.
 func (o Operator) refuseLargeEarnings(ctx context.Context, order *pb.Order, open *pb.Epoch) error {
+	rowsOf, firsts := map[string][]uint64{}, new(pb.Order)
+	for _, t := range order.GetTransfers() {
+		if rowsOf[string(t.GetHost())] == nil {
+			firsts.Transfers = append(firsts.Transfers, t)
+		}
+		rowsOf[string(t.GetHost())] = append(rowsOf[string(t.GetHost())], t.GetCredit())
+	}
 	var made atomic.Uint64
-	err := eachTransfer(ctx, order, func(ctx context.Context, t *pb.Transfer) error {
-		debit, err := o.findLine(ctx, t.GetHost(), pb.LineKind_LINE_KIND_DEBIT, t.GetCredit(), open)
-		if debit == nil {
-			made.Add(t.GetCredit())
+	err := eachTransfer(ctx, firsts, func(ctx context.Context, t *pb.Transfer) error {
+		standing, err := o.standingDebits(ctx, t.GetHost(), open)
+		for _, amount := range rowsOf[string(t.GetHost())] {
+			if !standing.undo(amount) {
+				made.Add(amount)
+			}
 		}
 		return err
 	})
@@ -124,22 +137,60 @@ func payOfAnEpoch(open *pb.Epoch, hosts []*pb.Account) (pay float64) {
 	return pay
 }
 
-// findLine returns a recent credit or debit that moved at least an amount, or nil.
-func (o Operator) findLine(ctx context.Context, host []byte, kind pb.LineKind, amount uint64, open *pb.Epoch) (*pb.Line, error) {
+// recentTransfers yields an account's recent credits and debits, oldest first.
+func (o Operator) recentTransfers(ctx context.Context, host []byte, open *pb.Epoch) iter.Seq2[*pb.Line, error] {
 	ask := &pb.ListStatementRequest{
 		Host: hex.EncodeToString(host), FirstEpoch: open.GetNumber() - min(open.GetNumber(), protocol.UndoEpochs),
 		OldestFirst: true, PageSize: math.MaxUint32, TransfersOnly: true,
 	}
-	for line, err := range client.StatementPages(ctx, ask, o.Client.ListStatement) {
+	return client.StatementPages(ctx, ask, o.Client.ListStatement)
+}
+
+func errNoStatement(host []byte, err error) error {
+	return fmt.Errorf("cannot read the statement of key %x to check for a slip; --force skips that, and so does --earnings or --deposit on a debit: %w", host, err)
+}
+
+func moved(line *pb.Line) uint64 { return uint64(max(line.GetAmount(), -line.GetAmount())) }
+
+// findCredit returns a recent credit of at least an amount, or nil.
+func (o Operator) findCredit(ctx context.Context, host []byte, amount uint64, open *pb.Epoch) (*pb.Line, error) {
+	for line, err := range o.recentTransfers(ctx, host, open) {
 		if err != nil {
-			return nil, fmt.Errorf("cannot read the statement of key %x to check for a slip; --force skips that, "+
-				"and so does --earnings or --deposit on a debit: %w", host, err)
+			return nil, errNoStatement(host, err)
 		}
-		if line.GetKind() == kind && uint64(max(line.GetAmount(), -line.GetAmount())) >= amount {
+		if line.GetKind() == pb.LineKind_LINE_KIND_CREDIT && moved(line) >= amount {
 			return line, nil
 		}
 	}
 	return nil, nil
+}
+
+// debitCounts counts debits by their amount.
+type debitCounts map[uint64]int
+
+// undo takes off one debit of just an amount, and reports whether there was one.
+func (d debitCounts) undo(amount uint64) bool {
+	if d[amount] == 0 {
+		return false
+	}
+	d[amount]--
+	return true
+}
+
+// standingDebits returns an account's recent debits that no later credit has undone.
+func (o Operator) standingDebits(ctx context.Context, host []byte, open *pb.Epoch) (debitCounts, error) {
+	standing := debitCounts{}
+	for line, err := range o.recentTransfers(ctx, host, open) {
+		if err != nil {
+			return nil, errNoStatement(host, err)
+		}
+		if line.GetKind() == pb.LineKind_LINE_KIND_DEBIT {
+			standing[moved(line)]++
+		} else if line.GetKind() == pb.LineKind_LINE_KIND_CREDIT {
+			standing.undo(moved(line))
+		}
+	}
+	return standing, nil
 }
 
 // eachTransfer returns the first error of check. A key that has no account is left for the keepers to judge.

@@ -51,7 +51,7 @@ func (o Operator) lookUp(ctx context.Context, order *pb.Order, id seriesID, dire
 		return later, laterRefusal
 	}
 	if passed, err := o.isGrantedKeysOldCredit(ctx, past); !passed {
-		return nil, cmp.Or(err, refusal)
+		return now, cmp.Or(err, refusal)
 	}
 	return later, laterRefusal
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/operator/csvfile"
+	"kestrelgrid.example/assay/internal/support/shallow"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -61,9 +62,13 @@ type part struct {
 // are left out. Others in place of those that were carried out are refused before any moves.
 // Each protocol.MaxTransfers of them are one order, which is atomic.
 func (o Operator) Transfer(ctx context.Context, id string, rows []csvfile.Amount, direction Direction) (Transferred, error) {
+	o.withholds = !o.Cautious
 	parts, err := o.makeParts(ctx, id, rows, direction)
 	if err != nil {
 		return Transferred{}, err
+	}
+	if o.Key().Private != nil {
+		o.Cautious = false // the file has just been judged whole, and one part must not be doubted for what another has moved
 	}
 	return o.giveParts(ctx, parts)
 }
@@ -76,6 +81,8 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []csvfile.Amoun
 	if err != nil {
 		return nil, err
 	}
+	payees := o.payeesOnce(ctx)
+	var refusal error
 	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
 		before := len(parts) * protocol.MaxTransfers
 		order := &pb.Order{
@@ -85,7 +92,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []csvfile.Amoun
 		// Keepers of version 4 check machines' names only if they are asked to.
 		order.NamesMachines = direction == Credit
 		p := part{order: order, mayWait: direction == DebitDue, numbers: rowNumbers(before, len(some))}
-		if err := o.lookUpPart(ctx, &p, seriesID{given: id, before: before}, direction); err != nil {
+		if err := o.lookUpPrivately(ctx, &p, payees, seriesID{given: id, before: before}, direction); err != nil {
 			return nil, err
 		}
 		parts = append(parts, p)
@@ -96,26 +103,57 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []csvfile.Amoun
 		if overtaken {
 			return o.makeParts(ctx, id, rows, direction)
 		}
-		if err == nil {
-			err = o.refuseSlips(ctx, order, p.now.GetEpoch())
-		}
-		err = cmp.Or(err, o.refuseSharedID(p.now))
-		if isOwnRefusal(err) {
-			// An earlier run may have had no such cause. Only its first part that is not carried out can be on its way.
-			if cameFirst, unknown := o.voidTries(ctx, parts[countDone(parts)]); unknown != nil {
-				return nil, unknown
-			} else if cameFirst {
-				return o.makeParts(ctx, id, rows, direction)
-			}
-		}
-		if done := countDone(parts); err != nil && done > 0 {
-			return nil, errAfter(done, err)
-		}
-		if err != nil {
-			return nil, err
+		if refusal = err; refusal != nil {
+			break
 		}
 	}
-	return parts, nil
+	if refusal == nil {
+		refusal = o.judgeWhole(ctx, parts)
+	}
+	if isOwnRefusal(refusal) {
+		// An earlier run may have had no such cause. Only its first part that is not carried out can be on its way.
+		if cameFirst, unknown := o.voidTries(ctx, parts[countDone(parts)]); unknown != nil {
+			return nil, unknown
+		} else if cameFirst {
+			return o.makeParts(ctx, id, rows, direction)
+		}
+	}
+	if done := countDone(parts); refusal != nil && done > 0 {
+		return nil, errAfter(done, refusal)
+	}
+	return parts, refusal
+}
+
+// judgeWhole judges the parts that are not carried out as one order, before any moves. A slip may be too small to show in each.
+func (o Operator) judgeWhole(ctx context.Context, parts []part) error {
+	first := countDone(parts)
+	if first == len(parts) {
+		return nil
+	}
+	whole, now := shallow.Copy(parts[first].order), shallow.Copy(parts[first].now)
+	whole.Transfers, whole.ListHash, now.OtherOrders = nil, parts[0].order.GetListHash(), nil
+	for _, p := range parts[first:] {
+		if p.now.GetOrder() == nil {
+			whole.Transfers = append(whole.Transfers, p.order.GetTransfers()...)
+			now.OtherOrders = append(now.OtherOrders, p.now.GetOtherOrders()...)
+		}
+	}
+	return o.judge(ctx, now, whole)
+}
+
+// lookUpPrivately is lookUpPart for a part that, as an earlier try may have, withholds the addresses which it would publish.
+func (o Operator) lookUpPrivately(ctx context.Context, p *part, payees payees, id seriesID, direction Direction) error {
+	refusal := o.lookUpPart(ctx, p, id, direction)
+	isNew := refusal == nil && p.now.GetOrder() == nil
+	if !differs(refusal) && (!isNew || !o.withholds) {
+		return refusal
+	}
+	transfers, err := o.withheld(ctx, payees, p.now.GetEpoch(), p.order.GetTransfers())
+	if transfers == nil || err != nil {
+		return cmp.Or(refusal, err)
+	}
+	p.order.Transfers = transfers
+	return o.lookUpPart(ctx, p, id, direction)
 }
 
 func rowNumbers(before, count int) (numbers []int) {
@@ -173,6 +211,7 @@ func (o Operator) voidTries(ctx context.Context, p part) (cameFirst bool, _ erro
 	if err != nil {
 		return false, err
 	}
+	o.Cautious = false
 	_, err = o.give(ctx, now, impossibleOrder(p.order.GetId(), o.grant(now), o.Client.Network().GetOperatorKey()))
 	if !slices.Contains([]pb.Reason{pb.Reason_REASON_UNFUNDED, pb.Reason_REASON_LIMIT, pb.Reason_REASON_CONFLICT}, pb.ReasonOf(err)) {
 		return false, err

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -41,8 +42,6 @@ type Readiness struct {
 
 	// UnderfedBackups are listed under rules 6, and have too few feeders for rules 7.
 	UnderfedBackups []uint64 `json:"underfed_backups,omitempty"`
-
-	settings *pb.GetSettingsResponse
 }
 
 // Server is a keeper or a relay. A keeper is ready by its last word on the record, and a relay by its answer.
@@ -59,7 +58,7 @@ func SurveyReadiness(ctx context.Context, c *client.Client, timeout time.Duratio
 		return Readiness{}, err
 	}
 	open, sealed := record.GetEpoch(), record.Sealed
-	r := Readiness{Epoch: open.GetNumber(), Rules: protocol.RulesOf(open), UpgradeEpoch: open.GetUpgradeEpoch(), settings: record.GetSettingsResponse}
+	r := Readiness{Epoch: open.GetNumber(), Rules: protocol.RulesOf(open), UpgradeEpoch: open.GetUpgradeEpoch()}
 	if sealed != nil && protocol.RulesOf(sealed) == r.Rules {
 		least := record.LeastReady()
 		r.WeightEpoch, r.ReadyWeight, r.TotalWeight = sealed.GetNumber(), least.Ready, least.Total
@@ -69,8 +68,8 @@ func SurveyReadiness(ctx context.Context, c *client.Client, timeout time.Duratio
 	}
 	r.askRelays(ctx, c, timeout)
 	status := c.Survey(ctx, timeout)
-	r.countKeepers(r.settings, status)
-	r.UnderfedBackups = underfedBackups(r.settings, status)
+	r.countKeepers(record.GetSettingsResponse, status)
+	r.UnderfedBackups = underfedBackups(record.GetSettingsResponse, status)
 	return r, ctx.Err()
 }
 
@@ -164,30 +163,37 @@ func (r Readiness) unready(role string, servers []Server) (risks []string) {
 // after the open one. It returns what is ordered, whose epoch is 0 if those rules are in force already.
 // If the operator is Cautious, it fails with ErrNeedsForce on any of the Risks.
 func (o Operator) Activate(ctx context.Context, epoch uint64, timeout time.Duration) (*pb.Upgrade, error) {
-	r, err := SurveyReadiness(ctx, o.Client, timeout)
+	now, err := o.Client.ConfirmReadiness(ctx)
+	if err != nil {
+		return nil, err
+	}
+	open, rules := now.GetEpoch().GetNumber(), protocol.RulesOf(now.GetEpoch())
 	switch {
-	case err != nil:
-		return nil, err
-	case r.Rules == protocol.Version:
-		return &pb.Upgrade{Version: r.Rules}, nil
-	case r.Obstacle() != nil:
-		return nil, r.Obstacle()
-	case epoch != 0 && epoch <= r.Epoch:
-		return nil, fmt.Errorf("epoch %d is open, so the first that can have other rules is %d", r.Epoch, r.Epoch+1)
+	case rules == protocol.Version:
+		return &pb.Upgrade{Version: rules}, nil
+	case epoch != 0 && epoch <= open:
+		return nil, fmt.Errorf("epoch %d is open, so the first that can have other rules is %d", open, open+1)
 	}
-	if err := o.refuseRisks(r); err != nil {
-		return nil, err
-	}
-	upgrade := &pb.Upgrade{Version: r.Rules + 1, Epoch: max(epoch, r.Epoch+1)}
-	_, err = o.give(ctx, r.settings, &pb.Order{Upgrade: upgrade})
+	o.patience = timeout
+	upgrade := &pb.Upgrade{Version: rules + 1, Epoch: max(epoch, open+1)}
+	_, err = o.give(ctx, now.GetSettingsResponse, &pb.Order{Upgrade: upgrade})
 	return upgrade, err
 }
 
-func (o Operator) refuseRisks(r Readiness) error {
-	if risks := r.Risks(); o.Cautious && len(risks) > 0 {
-		return fmt.Errorf("%s; %w", strings.Join(risks, "; "), ErrNeedsForce)
+// refuseUnreadyUpgrade judges an activation.
+func (o Operator) refuseUnreadyUpgrade(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) error {
+	version := order.GetUpgrade().GetVersion()
+	if version <= protocol.RulesOf(now.GetEpoch()) {
+		return nil
 	}
-	return nil
+	r, err := SurveyReadiness(ctx, o.Client, cmp.Or(o.patience, surveyWait))
+	if err != nil || r.Rules >= version {
+		return err
+	}
+	if risks := r.Risks(); o.Cautious && len(risks) > 0 {
+		return cmp.Or(r.Obstacle(), fmt.Errorf("%s; %w", strings.Join(risks, "; "), ErrNeedsForce))
+	}
+	return r.Obstacle()
 }
 
 // CancelUpgrade keeps the rules in force, and returns their version. It also voids any activation that is signed and not yet logged.

@@ -28,7 +28,7 @@ func (m *market) rekey(with string, readers ...string) {
 	for _, name := range readers {
 		public = append(public, publicOf(keyOf(name)))
 	}
-	m.keys = append(m.keys, get(OpenRing(m.keys, keyOf(with)).NextKey(public...)))
+	m.keys = append(m.keys, get(OpenRing(m.keys, keyOf(with)).NextKey(Spare{public[len(public)-1], publicOf(keyOf("operator"))}, public...)))
 }
 
 func (m *market) account(name, text string) *pb.Account {
@@ -109,8 +109,8 @@ func TestAddressesOutlastTheReplacementAndLossOfReaders(t *testing.T) {
 			t.Errorf("%s reads %q, not %q", reader, read, want)
 		}
 	}
-	if _, err := OpenRing(m.keys, keyOf("fourth")).Read(d); !errors.Is(err, ErrNoSecret) || len(m.keys[4].GetEarlier()) != 1 {
-		t.Errorf("the last key carries %d secrets, and the thief's address gives %v", len(m.keys[4].GetEarlier()), err)
+	if _, err := OpenRing(m.keys, keyOf("fourth")).Read(d); !errors.Is(err, ErrNoSecret) || len(m.keys[4].GetEarlier()) != 2 {
+		t.Errorf("the last key has %d entries for its spare and one secret, and the thief's address gives %v", len(m.keys[4].GetEarlier()), err)
 	}
 }
 

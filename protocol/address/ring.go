@@ -15,7 +15,7 @@ import (
 const (
 	// MaxReaders leaves room for every key that can have the right to debit, and a spare.
 	MaxReaders = protocol.MaxGrants + 2
-	// MaxEarlier is how many earlier secrets one address key carries. One is enough, unless a key was made without its forerunner's.
+	// MaxEarlier is how many entries an address key has for its spare and for earlier secrets. One secret is enough, unless a key was made without its forerunner's.
 	MaxEarlier = 16
 	// SecretSize is the size of an address key's encrypted secret.
 	SecretSize = ed25519.SeedSize + overhead
@@ -93,6 +93,9 @@ func (r *Ring) Has(number uint64) bool {
 	return has
 }
 
+// HasLast reports whether the ring has the secret of the address key in force, if there is one.
+func (r *Ring) HasLast() bool { return len(r.keys) == 0 || r.Has(uint64(len(r.keys))) }
+
 // Read returns an account's address in force, to the payer. One that is not encrypted stands for itself.
 // It is safe for concurrent use.
 func (r *Ring) Read(a *pb.Account) (string, error) {
@@ -107,16 +110,17 @@ func (r *Ring) Read(a *pb.Account) (string, error) {
 	return opener.address(a.GetKey(), tag, encrypted.GetForPayer())
 }
 
-// NextKey makes the address key that follows the ring's. Its readers can read all that the ring can, and only they read new addresses.
-func (r *Ring) NextKey(readers ...[]byte) (*pb.AddressKey, error) {
+// NextKey makes the address key that follows the ring's. The spare and the payers can read all that the ring can, and only they read new addresses.
+func (r *Ring) NextKey(spare Spare, payers ...[]byte) (*pb.AddressKey, error) {
 	public, secret, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
-	if len(r.heads) > MaxEarlier {
-		return nil, fmt.Errorf("a new address key can carry %d secrets, and %d are needed", MaxEarlier, len(r.heads))
+	if len(r.heads) >= MaxEarlier {
+		return nil, fmt.Errorf("a new address key can carry %d secrets, and %d are needed", MaxEarlier-1, len(r.heads))
 	}
-	key := &pb.AddressKey{Number: uint64(len(r.keys)) + 1, Key: public}
+	key := &pb.AddressKey{Number: uint64(len(r.keys)) + 1, Key: public, Earlier: [][]byte{spare.entry()}}
+	readers := append(slices.Clip(payers), spare.Key)
 	for _, reader := range slices.CompactFunc(slices.SortedFunc(slices.Values(readers), bytes.Compare), bytes.Equal) {
 		text, err := encrypt(reader, secretInfo, secret.Seed())
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 func keyGauges(s *Sources) []gauge {
@@ -19,6 +20,9 @@ func keyGauges(s *Sources) []gauge {
 		})},
 		{"grant_used_ratio", "The largest share of its daily limit or quota that a key has used.", of(mostOfALimit)},
 		{"grant_expiry_seconds", "When the first grant ends, or 0.", of(firstExpiry)},
+		{"former_address_readers", "Keys that have lost their right to read payout addresses. No address is taken while there are any.", of(func(view *ledger.View) float64 {
+			return float64(len(view.Rights(s.Posts.Network, view.Now()).FormerReaders(address.InForce(view.AddressKeys()))))
+		})},
 	}
 }
 

@@ -136,7 +136,7 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 	for _, ticket := range batch {
 		// It is read now, as a post that is finished may be queued again.
 		defer ticket.Item.left()
-		ticket.Item.preview(view)
+		s.preview(ticket.Item, view)
 		if p := ticket.Item; p.stale || p.result.Err != nil && !p.result.Voids {
 			finish(ticket)
 			continue
@@ -165,8 +165,13 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 }
 
 // preview turns away what cannot count, before it costs a signature check or a log entry.
-func (p *post) preview(view *ledger.View) {
+func (s *Intake) preview(p *post, view *ledger.View) {
 	p.result = view.PreviewAt(p.keeper, p.command)
+	if p.result.NeedsEntry() {
+		if err := s.checkPrivacy(view, p.command); err != nil {
+			p.result = ledger.Result{Err: err}
+		}
+	}
 	// No later entry mends a malformed post, or changes the receipt of a ballot that the log has.
 	final := pb.ReasonOf(p.result.Err) == pb.Reason_REASON_MALFORMED || p.result.Receipt.GetIndex() != 0
 	p.stale = !p.result.NeedsEntry() && !p.confirmed && !final
@@ -184,7 +189,7 @@ func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.Vie
 	// A copy of the post may have been applied while this one was verified.
 	lastApplied := &s.lastApplied[binary.BigEndian.Uint16(p.signer[:])]
 	if lastApplied.Load() > previewed.Index() {
-		p.preview(s.Core.View())
+		s.preview(p, s.Core.View())
 	}
 	if !p.result.NeedsEntry() {
 		s.underWay.giveBack(who)

@@ -48,8 +48,8 @@ func TestACopyIsNotLoggedIfItsPostWasAppliedWhileItWasVerified(t *testing.T) {
 		t.Fatal(err)
 	}
 	first, second := s.newPost(before, command), s.newPost(before, command)
-	first.preview(before)
-	second.preview(before)
+	s.preview(first, before)
+	s.preview(second, before)
 	s.submit(first, verified, before, func() {})
 	s.submit(second, verified, before, func() {})
 	if core.submitted.Load() != 1 || !first.result.Changes || second.result.Changes {
@@ -76,7 +76,7 @@ func TestAKeyMayHaveManySmallOrdersUnderWayButFewCopiesOrLargeOnes(t *testing.T)
 		for i := range posted {
 			order := core.Operator.Order(&pb.Order{Id: fmt.Sprint("credit-", i%c.ids), Epoch: 1, SeenIndex: view.Index(), Transfers: rows})
 			p := s.newPost(view, &pb.Command{Kind: &pb.Command_Order{Order: order}})
-			p.preview(view)
+			s.preview(p, view)
 			s.submit(p, ledger.Verified{}, view, func() {})
 			if pb.ReasonOf(p.result.Err) == pb.Reason_REASON_OVERLOADED {
 				refused++
@@ -151,13 +151,13 @@ func TestOfRepeatsOnlyALoggedBallotNeedsNoQuorumRead(t *testing.T) {
 	h := n.Hosts[0]
 	h.Claim(256, 256)
 	claim := &post{command: h.ClaimCommand(h.Work(256, 256))}
-	claim.preview(n.View())
+	s.preview(claim, n.View())
 	n.Seal()
 	h.Open()
 	cast := h.BallotOf(protocol.FirstRound, h.Votes(protocol.FirstRound, n.Honest)[0])
 	first := h.Cast(cast).Receipt
 	ballot := &post{command: &pb.Command{Kind: &pb.Command_Ballot{Ballot: cast}}}
-	ballot.preview(n.View())
+	s.preview(ballot, n.View())
 	if !claim.stale || ballot.stale || first == nil || !proto.Equal(ballot.result.Receipt, first) {
 		t.Errorf("the claim's repeat is %+v, and the ballot's %+v", claim, ballot)
 	}
