@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +52,7 @@ answers. What could be copied is kept.` + placeHelp,
 	keep := cmd.Flags().Uint64("keep-openings", keeper.DefaultKeepOpenings, "how many of the latest `epochs` keep their openings' proofs in the backup, which remembers it")
 	keepers := cmd.Flags().String("bucket", "", "the `URL` of the bucket that has the keeper's old epochs")
 	verify := cmd.Flags().Bool("verify", false, "also read back all that was copied before, and compare it with this keeper's")
+	replaces := cmd.Flags().Uint64("replaces", 0, "start a new backup in the place of the one with this `ID`, which is gone for good")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		network, genesis, err := file.readWithGenesis(*genesisFile)
 		if err != nil {
@@ -60,7 +62,8 @@ answers. What could be copied is kept.` + placeHelp,
 		if err != nil {
 			return err
 		}
-		if err := backup.CheckInPlace(args[0], *data, furthestOf(survey).GetBackups(), *verify); err != nil {
+		expected := slices.DeleteFunc(slices.Clone(furthestOf(survey).GetBackups()), func(b *pb.Backup) bool { return b.GetId() == *replaces })
+		if err := backup.CheckInPlace(args[0], *data, expected, *verify); err != nil {
 			return badIfDamaged(err)
 		}
 		b, err := backup.OpenOrCreate(args[0], scratchFolder(*data), network, genesis)

@@ -128,10 +128,11 @@ func furthestOf(status *pb.NetworkStatus) (furthest *pb.GetStatusResponse) {
 // backupNotes says how far each backup reaches, by the keeper that has applied most, and what keeps any keeper from writing its own.
 func backupNotes(status *pb.NetworkStatus) (notes []string) {
 	furthest := furthestOf(status)
-	if status.GetReady() && len(furthest.GetBackups()) == 0 {
+	known := operator.AsFedNow(furthest.GetBackups(), status)
+	if status.GetReady() && len(known) == 0 {
 		notes = append(notes, "This network has no backup that payments wait for: give the keepers --backup, and run `assay backups add`.")
 	}
-	for _, b := range furthest.GetBackups() {
+	for _, b := range known {
 		notes = append(notes, describeBackup(b, furthest))
 	}
 	for _, report := range reportsOf(status) {
@@ -149,6 +150,9 @@ func describeBackup(b *pb.Backup, s *pb.GetStatusResponse) string {
 	text := fmt.Sprintf("Backup %d, fed by %s, ", b.GetId(), describeFeeders(b))
 	lacksFeeders := protocol.RulesOf(s.GetEpoch()) >= protocol.Version7 && !slices.Contains(b.GetFeeders(), b.GetLoneFeeder()) && !operator.HasEnoughFeeders(b, s.GetRoster())
 	switch age := time.Duration(max(s.GetNow()-b.GetStamp(), 0)) * time.Millisecond; {
+	case lacksFeeders && len(b.GetFeeders()) == 0 && b.GetStamp() > 0:
+		text += fmt.Sprintf("ended %v ago. Its keepers are down or cannot write it, or their --backup is another or has lost entries/id. "+
+			"If it is gone for good, run `assay backups forget %d`.", age.Round(time.Second), b.GetId())
 	case lacksFeeders:
 		text += "needs two keepers to feed it, or `assay backups add --lone-feeder KEEPER`."
 	case b.GetStamp() == 0:

@@ -173,7 +173,7 @@ func TestBooksContinueAcrossARefounding(t *testing.T) {
 	c.Stop(1)
 	old := accountBooks(t, c, "--from-backup", folder)
 	expectOn(t, c, booksCommand(), 0, ",0,4321,0,2560,-250,", "--from-backup", folder, "--csv")
-	_, books, err := remains{backup: folder}.replay(t.Context())
+	books, err := remains{backup: folder}.replay(t.Context())
 	noError(t, err)
 	next := keepertest.New(t, keepertest.Options{From: books.Checkpoint})
 	next.Play()

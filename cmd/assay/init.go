@@ -63,7 +63,7 @@ With --from-backup, the new network takes over the accounts, weights, settings a
 order IDs of one whose keepers are lost. The backup's log is replayed, or a survivor's
 where that is longer, and the claims of the open epoch are refunded. It says how far
 the copy reaches. That is refused if it lacks a debit in --receipts or an order in
---confirmed or, if keepers streamed to a backup, ends over 20 s before --ended.`,
+--confirmed, or ends over 20 s before --ended.`,
 		Example: `  assay init --dir market --hosts hosts.csv --sites ams,ams,fra,fra,lon,lon $(cat k[1-6].invitation)
   assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:74{1..6}0`,
 		Args: cobra.RangeArgs(1, protocol.MaxKeepers),
@@ -75,7 +75,7 @@ the copy reaches. That is refused if it lacks a debit in --receipts or an order 
 	flags.StringVar(&f.hosts, "hosts", "", "today's hosts and weights, as a CSV `file`")
 	flags.StringVar(&f.backup, "from-backup", "", "take the hosts and settings from the backup at a `place`, which is a folder or s3://...")
 	f.addSurvivorFlags(cmd)
-	flags.TimeVar(&f.ended, "ended", time.Time{}, []string{time.RFC3339}, "with --from-backup, the `time` at which the old network failed, as in 2027-01-31T14:05:00Z (default: now)")
+	flags.TimeVar(&f.ended, "ended", time.Time{}, []string{time.RFC3339}, "with --from-backup, the `time` at which the old network failed, as in 2027-01-31T14:05:00Z (default: now, if keepers streamed to a backup)")
 	f.addEvidenceFlags(cmd)
 	flags.StringVar(&f.newBackup, "backup", "", "with --deal, start the backup that payments wait for at an empty `place`, which is a folder or s3://...")
 	flags.BoolVar(&f.shadow, "shadow", false, "run with no funds, fees or rewards until assay go-live")

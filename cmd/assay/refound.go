@@ -55,32 +55,38 @@ func backupReachCommand() *cobra.Command {
 	r.addEvidenceFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		r.backup = args[0]
-		_, books, err := r.replay(cmd.Context())
+		books, err := r.replay(cmd.Context())
 		if err != nil {
 			return badIfDamaged(err)
 		}
-		checked, err := r.checkEvidence(books.Checkpoint)
-		if err != nil {
-			return err
-		}
-		_, err = fmt.Fprint(cmd.OutOrStdout(), describeReach(books.Checkpoint), "\n", checked)
+		_, err = fmt.Fprint(cmd.OutOrStdout(), describeReach(books.Checkpoint), "\n", books.checked)
 		return err
 	}
 	return cmd
 }
 
-// replay returns the old network's name and its books.
-func (r remains) replay(ctx context.Context) (name string, books backup.Books, _ error) {
+// checkedBooks are those of a backup that has all the orders which the operator has evidence of.
+type checkedBooks struct {
+	backup.Books
+	// name is the old network's, and checked is a sentence on the evidence.
+	name, checked string
+}
+
+func (r remains) replay(ctx context.Context) (checkedBooks, error) {
 	b, err := backup.Open(r.backup)
 	if err != nil {
-		return "", books, err
+		return checkedBooks{}, err
 	}
 	defer b.Close()
 	if err := r.salvage(ctx, b); err != nil {
-		return "", books, err
+		return checkedBooks{}, err
 	}
-	books, err = b.Books(ctx)
-	return b.Network.GetName(), books, err
+	books, err := b.Books(ctx)
+	if err := cmp.Or(err, checkCertain(books.Doubtful)); err != nil {
+		return checkedBooks{}, err
+	}
+	checked, err := r.checkEvidence(books.Checkpoint, operator.IndexOrders(books.Checkpoint, b.RowsOf(ctx)))
+	return checkedBooks{books, b.Network.GetName(), checked}, err
 }
 
 // salvage adds to a backup what the survivors have.
@@ -102,15 +108,14 @@ func (r remains) salvage(ctx context.Context, b *backup.Backup) (err error) {
 // succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
 // The report says in sentences how far that state reaches.
 func (r remains) succeed(ctx context.Context) (start *operator.Start, report string, _ error) {
-	name, books, err := r.replay(ctx)
+	books, err := r.replay(ctx)
 	if err != nil {
 		return nil, "", err
 	}
-	checked, err := r.checkEvidence(books.Checkpoint)
-	if err := cmp.Or(checkCertain(books.Doubtful), err, r.checkReach(books)); err != nil {
+	if err := r.checkReach(books.Books); err != nil {
 		return nil, "", err
 	}
-	report = fmt.Sprintf("This is a new network, which takes over from %q. %s\nThat epoch's claims are refunded.\n%s", name, describeReach(books.Checkpoint), checked)
+	report = fmt.Sprintf("This is a new network, which takes over from %q. %s\nThat epoch's claims are refunded.\n%s", books.name, describeReach(books.Checkpoint), books.checked)
 
 	if ended := endTokens(books.Checkpoint); ended > 0 {
 		report += fmt.Sprintf("Owners' tokens do not pass on, so owners must make new ones. The old network had %d.\n", ended)
@@ -153,11 +158,12 @@ func checkCertain(doubts []backup.DoubtfulEntry) error {
 		"if that leaves out an order that succeeded, repeat it in the new network", &list)
 }
 
-// checkReach refuses an older copy of a backup that keepers streamed to, or one whose end is gone. Its files are those of a network that ended earlier, so only the time can tell.
+// checkReach refuses an older copy of a backup, or one whose end is gone. Its files are those of a network that ended earlier, so only the time can tell.
+// A copy that shows no streaming is expected to be old, unless the operator has said when the network ended.
 func (r remains) checkReach(books backup.Books) error {
 	ended := cmp.Or(r.ended, time.Now())
 	gap := ended.Sub(time.UnixMilli(books.GetStamp()))
-	if !books.Streamed || gap <= backups.LongestLag {
+	if !books.Streamed && r.ended.IsZero() || gap <= backups.LongestLag {
 		return nil
 	}
 	if books.GetStamp() == 0 {

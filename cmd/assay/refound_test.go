@@ -167,6 +167,10 @@ func TestAnOlderCopyOfTheBackupFoundsNoNetwork(t *testing.T) {
 	if (remains{}).checkReach(yesterdays) == nil {
 		t.Error("without --ended, yesterday's copy is taken")
 	}
+	yesterdays.Streamed = false
+	if (remains{ended: time.Now()}).checkReach(yesterdays) == nil || (remains{}).checkReach(yesterdays) != nil {
+		t.Error("a copy from before keepers streamed must be held to --ended, if that is given")
+	}
 }
 
 func TestACopyOfTheLastSecondsFoundsNoNetworkBesideItsReceipts(t *testing.T) {

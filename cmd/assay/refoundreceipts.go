@@ -18,7 +18,7 @@ import (
 const mostNamed = 5
 
 // checkEvidence refuses books that lack an order which the operator knows to have succeeded. It returns a sentence on what it has checked.
-func (r remains) checkEvidence(books *pb.Checkpoint) (string, error) {
+func (r remains) checkEvidence(books *pb.Checkpoint, done operator.PastOrders) (string, error) {
 	var receipts []operator.Receipt
 	for _, path := range r.receipts {
 		found, err := readReceipts(path)
@@ -27,15 +27,22 @@ func (r remains) checkEvidence(books *pb.Checkpoint) (string, error) {
 		}
 		receipts = append(receipts, found...)
 	}
-	done := operator.IndexOrders(books)
 	var lacked []string
 	for _, receipt := range receipts {
-		if !done.HasDebit(receipt) {
+		has, err := done.HasDebit(receipt)
+		if err != nil {
+			return "", fmt.Errorf("--receipts: %w", err)
+		}
+		if !has {
 			lacked = append(lacked, receipt.ID)
 		}
 	}
 	for _, id := range r.confirmed {
-		if !done.Has(id) {
+		has, err := done.Has(id)
+		if err != nil {
+			return "", fmt.Errorf("--confirmed: %w", err)
+		}
+		if !has {
 			lacked = append(lacked, id)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -22,7 +24,10 @@ const (
 // Backups returns those that are listed or fed.
 func (o Operator) Backups(ctx context.Context) ([]*pb.Backup, error) {
 	now, err := o.settings(ctx)
-	return now.GetBackups(), err
+	if err != nil {
+		return nil, err
+	}
+	return AsFedNow(now.GetBackups(), o.Client.Survey(ctx, surveyWait)), nil
 }
 
 // AddBackups has every keeper's answers wait for the backup with an ID or, for 0, for all that two keepers feed.
@@ -36,7 +41,7 @@ func (o Operator) AddBackups(ctx context.Context, id, loneFeeder uint64) error {
 		if rules := protocol.RulesOf(now.GetEpoch()); rules < protocol.Version7 {
 			return fmt.Errorf("under rules %d keepers list their backups themselves; once `assay status` shows yours, run `assay backups close`", rules)
 		}
-		if listings := listingsFor(now, id, loneFeeder); len(listings) > 0 {
+		if listings := o.listingsFor(ctx, now, id, loneFeeder); len(listings) > 0 {
 			_, err := o.give(ctx, now, withoutPlaceholder(now, &pb.Order{ListBackups: listings}))
 			return err
 		}
@@ -47,8 +52,8 @@ func (o Operator) AddBackups(ctx context.Context, id, loneFeeder uint64) error {
 }
 
 // listingsFor leaves out a backup that has not caught up, since payments would stop until it has.
-func listingsFor(now *pb.GetSettingsResponse, id, loneFeeder uint64) (listings []*pb.ListedBackup) {
-	for _, b := range now.GetBackups() {
+func (o Operator) listingsFor(ctx context.Context, now *pb.GetSettingsResponse, id, loneFeeder uint64) (listings []*pb.ListedBackup) {
+	for _, b := range AsFedNow(now.GetBackups(), o.Client.Survey(ctx, surveyWait)) {
 		isFed := HasEnoughFeeders(b, now.GetRoster())
 		if loneFeeder != 0 {
 			isFed = slices.Contains(b.GetFeeders(), loneFeeder)
@@ -58,6 +63,29 @@ func listingsFor(now *pb.GetSettingsResponse, id, loneFeeder uint64) (listings [
 		}
 	}
 	return listings
+}
+
+// AsFedNow drops the feeders whose words have expired, and the backups that are then neither listed nor fed.
+// The record keeps a keeper's last word for good, so that counts only while the keeper says that it still feeds that backup.
+func AsFedNow(known []*pb.Backup, status *pb.NetworkStatus) (current []*pb.Backup) {
+	for _, b := range known {
+		b = proto.CloneOf(b)
+		feeding := feedersOf(b.GetId(), status)
+		b.Feeders = slices.DeleteFunc(b.GetFeeders(), func(keeper uint64) bool { return !slices.Contains(feeding, keeper) })
+		if !b.GetUnlisted() || len(b.GetFeeders()) > 0 {
+			current = append(current, b)
+		}
+	}
+	return current
+}
+
+func feedersOf(id uint64, status *pb.NetworkStatus) (keepers []uint64) {
+	for _, report := range status.GetKeepers() {
+		if report.GetStatus().GetFedBackup() == id {
+			keepers = append(keepers, report.GetKeeper())
+		}
+	}
+	return keepers
 }
 
 // HasEnoughFeeders reports whether keepers can confirm how far a backup reaches with no lone feeder.
@@ -71,12 +99,7 @@ func underfedBackups(now *pb.GetSettingsResponse, status *pb.NetworkStatus) (ids
 		return nil
 	}
 	for _, b := range now.GetBackups() {
-		fed := new(pb.Backup)
-		for _, report := range status.GetKeepers() {
-			if report.GetStatus().GetFedBackup() == b.GetId() {
-				fed.Feeders = append(fed.Feeders, report.GetKeeper())
-			}
-		}
+		fed := &pb.Backup{Feeders: feedersOf(b.GetId(), status)}
 		if b.GetId() != ledger.UnopenedBackup && !HasEnoughFeeders(fed, now.GetRoster()) {
 			ids = append(ids, b.GetId())
 		}
@@ -126,7 +149,7 @@ func (o Operator) ForgetBackup(ctx context.Context, id uint64) error {
 	listed := slices.DeleteFunc(slices.Clone(now.GetBackups()), (*pb.Backup).GetUnlisted)
 	isLast := len(listed) == 1 && listed[0] == forgotten && id != ledger.UnopenedBackup
 	if isLast && protocol.RulesOf(now.GetEpoch()) >= protocol.Version7 {
-		order.ListBackups = slices.DeleteFunc(listingsFor(now, 0, 0), func(b *pb.ListedBackup) bool { return b.GetId() == id })
+		order.ListBackups = slices.DeleteFunc(o.listingsFor(ctx, now, 0, 0), func(b *pb.ListedBackup) bool { return b.GetId() == id })
 		if len(order.GetListBackups()) == 0 && o.Cautious {
 			return fmt.Errorf("backup %d is the last that is listed, and no two keepers feed another; %w", id, ErrNeedsForce)
 		}
@@ -145,7 +168,7 @@ func (o Operator) SetBackupsClosed(ctx context.Context, closed bool) error {
 	order := &pb.Order{CloseBackups: &closed}
 	if closed {
 		isListed := func(b *pb.ListedBackup) bool { return !findBackup(now, b.GetId()).GetUnlisted() }
-		order.ListBackups = slices.DeleteFunc(listingsFor(now, 0, 0), isListed)
+		order.ListBackups = slices.DeleteFunc(o.listingsFor(ctx, now, 0, 0), isListed)
 	}
 	_, err = o.give(ctx, now, withoutPlaceholder(now, order))
 	return err

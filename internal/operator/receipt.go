@@ -8,7 +8,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // ErrOtherReceipt means that a receipt is not that of the rows under their ID. Nothing was ordered.
@@ -78,37 +77,5 @@ func takeIfAlreadyPaid(order *pb.Order, transfers []*pb.Transfer, past *pb.PastO
 		return false
 	}
 	order.Transfers, order.AlreadyPaid = transfers, true
-	return true
-}
-
-// PastOrders has the orders of some books, by their IDs. Several roles can use one.
-type PastOrders map[string][]*pb.PastOrder
-
-// IndexOrders returns the orders of some books.
-func IndexOrders(books *pb.Checkpoint) PastOrders {
-	done := make(PastOrders, len(books.GetOrders()))
-	for _, o := range books.GetOrders() {
-		done[o.GetId()] = append(done[o.GetId()], o)
-	}
-	return done
-}
-
-// Has reports whether an order was carried out under an ID. For a file that goes in parts, that is only the first.
-func (done PastOrders) Has(id string) bool { return len(done[id]) > 0 }
-
-// HasDebit reports whether enough parts of a debit were carried out to have taken all the rows of its receipt.
-func (done PastOrders) HasDebit(paid Receipt) bool {
-	for id, left := (seriesID{given: paid.ID}), len(paid.Rows); left > 0; {
-		orders := done[csvfile.SpareID(id.given, id.before, id.taken)]
-		switch part := slices.IndexFunc(orders, couldDebit); {
-		case part >= 0:
-			left -= protocol.MaxTransfers - len(orders[part].GetShort())
-			id = seriesID{given: paid.ID, before: id.before + protocol.MaxTransfers}
-		case slices.ContainsFunc(orders, sendsDebitsOn):
-			id = id.next()
-		default:
-			return false
-		}
-	}
 	return true
 }

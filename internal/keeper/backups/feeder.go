@@ -54,6 +54,8 @@ type Feeder struct {
 	Logger     *slog.Logger
 
 	streaming, copying outcome
+	// unfoundable is set while the last write has failed with ErrUnfoundable.
+	unfoundable atomic.Bool
 	// seen is how far this keeper has itself seen the backup reach, and onSeen fires when that changes.
 	seen   atomic.Pointer[pb.Backup]
 	onSeen wake.Signal
@@ -70,8 +72,13 @@ type outcome struct {
 	warnings rate.Sometimes
 }
 
-// Fed returns the ID of the backup that this keeper last brought up to date, or 0.
-func (f *Feeder) Fed() uint64 { return f.seen.Load().GetId() }
+// Fed returns the ID of the backup that this keeper keeps up to date, or 0. Its last word stays on the record, but has expired without this.
+func (f *Feeder) Fed() uint64 {
+	if f.streaming.failure.Load() != nil {
+		return 0
+	}
+	return f.seen.Load().GetId()
+}
 
 // Trouble says why the backup cannot be written or does not count, or nothing if all is well.
 func (f *Feeder) Trouble() string {
@@ -131,6 +138,7 @@ func (f *Feeder) streamLog(ctx context.Context) {
 		log.End = f.Core.View().Index()
 		word, err := f.appendWatched(ctx, log)
 		f.note(&f.streaming, err)
+		f.unfoundable.Store(errors.Is(err, ErrUnfoundable))
 		if err == nil {
 			word.Keeper = f.ID
 			f.seen.Store(word)
@@ -222,11 +230,14 @@ func (f *Feeder) known(ctx context.Context) ([]*pb.Backup, error) {
 	return slices.DeleteFunc(slices.Clone(f.Core.View().Backups()), anothersWord), nil
 }
 
-// awaitEpoch waits until a later epoch is archived. It also ends if streaming fails, as the backup may have to be started anew.
+// awaitEpoch waits until a later epoch is archived. It also ends if streaming fails, as the backup may have to be mended or started anew.
 func (f *Feeder) awaitEpoch(ctx context.Context, after uint64) {
-	for {
+	for began := time.Now(); ; {
 		grown := f.Latest.OnArchive.Wait()
-		if f.Latest.Archived() > after || !wake.Sleep(ctx, streamEvery, grown) || f.streaming.failure.Load() != nil {
+		if f.Latest.Archived() > after || !wake.Sleep(ctx, longestStreamPause, grown) || f.unfoundable.Load() {
+			return
+		}
+		if f.streaming.failure.Load() != nil && time.Since(began) >= streamEvery {
 			return
 		}
 	}

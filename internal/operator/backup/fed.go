@@ -76,18 +76,15 @@ func checkNotAway(at place, fed uint64, listed []*pb.Backup) error {
 	if fed == 0 || !slices.ContainsFunc(listed, func(b *pb.Backup) bool { return b.GetId() == fed }) {
 		return nil
 	}
-	return fmt.Errorf("%s no longer holds backup %d: mount it again or, if it is gone for good, run `assay backups forget %[2]d`", at.path(""), fed)
+	return fmt.Errorf("%s no longer holds backup %d: mount it again or, if it is gone for good, run `assay keeper backup --replaces %[2]d` on this place, and then `assay backups forget %[2]d`", at.path(""), fed)
 }
 
-// checkMayBeginIn fails for a folder with no backup in it, if it may be the mount point of a listed one.
-func checkMayBeginIn(at place, listed []*pb.Backup) error {
-	if !slices.ContainsFunc(listed, hasWorked) {
-		return nil
+// checkMayBeginIn is given a folder with no backup in it, and fails if that may be the mount point of a listed one.
+func checkMayBeginIn(at place, known []*pb.Backup) error {
+	if slices.ContainsFunc(known, func(b *pb.Backup) bool { return hasWorked(b) && !b.GetUnlisted() }) {
+		return errNoBackupIn(at)
 	}
-	if err := at.has(manifestFile); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return errNoBackupIn(at)
+	return nil
 }
 
 func hasWorked(b *pb.Backup) bool { return b.GetId() != ledger.UnopenedBackup }

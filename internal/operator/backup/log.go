@@ -21,6 +21,8 @@ type Log struct {
 	network []byte
 	// outlines has each sound piece that reach has read.
 	outlines map[span]*outline
+	// stampOf is set for a feeder, which trusts an outline only while its piece keeps its stamp.
+	stampOf stamper
 	// own has the marks of the feeding keeper's log. They outlast its entries, which go once their epoch is archived.
 	own []mark
 }

@@ -119,6 +119,7 @@ func (b *Backup) Close() error {
 	return b.lock.Close()
 }
 
+// read changes no file, so a read-only copy will do.
 func (b *Backup) read() error {
 	if err := b.readNetwork(); err != nil {
 		return err
@@ -199,6 +200,12 @@ func (b *Backup) adopt(network *pb.Network, genesis *pb.Checkpoint, policy onDam
 	if err != nil {
 		return err
 	}
+	if !b.unlocked {
+		// A keeper that is writing one of these without the lock tries again.
+		if _, err := disk.RemoveDrafts(folder); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	if err := b.findEpochs(folder); err != nil {
 		return err
 	}
@@ -234,12 +241,6 @@ func (b *Backup) readManifest() error {
 // epochs: an update was cut short, or a manifest with no checksum is damaged.
 func (b *Backup) findEpochs(folder disk.FS) error {
 	b.folder, b.rotten = folder, fileSet{}
-	if !b.unlocked {
-		// A keeper that is writing one of these without the lock tries again.
-		if _, err := disk.RemoveDrafts(b.folder); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
 	b.archive = archive.Share(b.folder)
 	files, err := b.archive.Files()
 	for _, f := range files {

@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // ordersIn returns an entry's orders, be they the operator's, an owner's or a host's.
@@ -27,4 +30,50 @@ func describeOrder(c *pb.Command) string {
 		return fmt.Sprintf("the enrolment of host %x", c.GetEnrolment().GetHost())
 	}
 	return fmt.Sprintf("a pause of host %x", c.GetGoodbye().GetHost())
+}
+
+// RowsOf returns a function that finds a past order of the books as it was given. That finds none that moved no funds, or was
+// an earlier network's. It reads the order's epoch, and keeps the last that it read.
+func (b *Backup) RowsOf(ctx context.Context) func(*pb.PastOrder) (*pb.Order, error) {
+	var read uint64
+	var orders []*pb.Order
+	return func(past *pb.PastOrder) (*pb.Order, error) {
+		epoch := min(past.GetEpoch(), b.Epoch+1)
+		if epoch == 0 {
+			return nil, nil
+		}
+		if epoch != read {
+			found, err := b.transfersFrom(ctx, epoch)
+			if err != nil {
+				return nil, fmt.Errorf("epoch %d is needed to check the order %q: %w", past.GetEpoch(), past.GetId(), err)
+			}
+			read, orders = epoch, found
+		}
+		for _, o := range orders {
+			if o.GetId() == past.GetId() && protocol.KeyOfOrder(o) == protocol.KeyOfPastOrder(past) {
+				return o, nil
+			}
+		}
+		return nil, nil
+	}
+}
+
+// transfersFrom is Transfers, but for an epoch after the last it returns all in the log, refused ones too.
+func (b *Backup) transfersFrom(ctx context.Context, epoch uint64) (orders []*pb.Order, _ error) {
+	if epoch <= b.Epoch {
+		return b.Transfers(epoch)
+	}
+	last, err := b.Checkpoint()
+	if err != nil {
+		return nil, err
+	}
+	_, err = b.readAll(ctx, last, func(e consensus.Entry) error {
+		for _, c := range ordersIn(e) {
+			if len(c.GetOrder().GetTransfers()) > 0 {
+				orders = append(orders, c.GetOrder())
+			}
+		}
+		return nil
+	})
+	return orders, errors.Join(b.checkNotOvertaken(), err)
 }

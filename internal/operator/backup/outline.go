@@ -18,15 +18,43 @@ type outline struct {
 	marks []mark
 	bytes int
 	read  time.Time
+	stamp stamp
 }
 
-func outlineOf(p piece) *outline {
-	o := &outline{marks: []mark{p.after}, read: time.Now()}
+func (l *Log) readOutline(ctx context.Context, s span) (_ *outline, err error) {
+	o := &outline{read: time.Now()}
+	if l.stampOf != nil {
+		if o.stamp, err = l.stampOf(s.name()); err != nil {
+			return nil, err
+		}
+	}
+	p, err := l.read(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	o.marks = []mark{p.after}
 	for _, entry := range p.entries {
 		o.marks = append(o.marks, markOf(entry))
 		o.bytes += len(entry.Data)
 	}
-	return o
+	return o, nil
+}
+
+// doubtChanged has the next reach read again each piece that has been written to since it was read.
+func (l *Log) doubtChanged(at stampedPlace) (err error) {
+	if l.stampOf, err = at.stamper(entriesFolder, ""); err != nil {
+		return err
+	}
+	stamps := make(map[string]stamp, len(l.outlines))
+	for s, o := range l.outlines {
+		stamps[s.name()] = o.stamp
+	}
+	changed, err := l.stampOf.changed(stamps)
+	for _, name := range changed {
+		s, _ := spanOf(name)
+		delete(l.outlines, s)
+	}
+	return err
 }
 
 // scrubEvery is the least time between a feeder's calls of doubtNext.
@@ -58,11 +86,11 @@ func (l *Log) reachChecking(ctx context.Context, from mark, check func(span, []m
 	}
 	return l.walkThrough(ctx, spans, from, func(at link) (mark, error) {
 		if l.outlines[at.span] == nil {
-			p, err := l.read(ctx, at.span)
+			o, err := l.readOutline(ctx, at.span)
 			if err != nil {
 				return mark{}, err
 			}
-			l.outlines[at.span] = outlineOf(p)
+			l.outlines[at.span] = o
 		}
 		o := l.outlines[at.span]
 		entered := slices.IndexFunc(o.marks, at.from.matches)
@@ -93,7 +121,7 @@ func (l *Log) readAhead(ctx context.Context, spans []span, index uint64) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			p, err := l.read(ctx, s)
+			o, err := l.readOutline(ctx, s)
 			if isDamage(err) {
 				return nil
 			} else if err != nil {
@@ -101,7 +129,7 @@ func (l *Log) readAhead(ctx context.Context, spans []span, index uint64) error {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			l.outlines[s] = outlineOf(p)
+			l.outlines[s] = o
 			return nil
 		})
 	}

@@ -27,6 +27,7 @@ type Stream struct {
 	// log follows start, which is the end of the backup's last epoch. These belong to Append.
 	log   *Log
 	start *pb.Checkpoint
+	proof proof
 	// scrubbed is when Append last had some pieces read again.
 	scrubbed time.Time
 	// id is that of the backup which those are of. It is noted in fedFile.
@@ -36,7 +37,7 @@ type Stream struct {
 }
 
 // pin returns the place as it is now, and a function that lets go of it. A folder that stayed open could not be unmounted.
-func (s *Stream) pin() (_ place, release func() error, _ error) {
+func (s *Stream) pin() (_ stampedPlace, release func() error, _ error) {
 	if s.Bucket != nil {
 		return inBucket{Bucket: s.Bucket, scratch: s.Data, doubted: s.doubted.Load()}, func() error { return nil }, nil
 	}
@@ -45,7 +46,7 @@ func (s *Stream) pin() (_ place, release func() error, _ error) {
 }
 
 // pinBackup is pin for a place that holds a backup with an ID. For any other it fails with fs.ErrNotExist.
-func (s *Stream) pinBackup() (_ place, id uint64, release func() error, _ error) {
+func (s *Stream) pinBackup() (_ stampedPlace, id uint64, release func() error, _ error) {
 	at, release, err := s.pin()
 	if err != nil {
 		return nil, 0, nil, err
@@ -95,7 +96,7 @@ func (s *Stream) copyEpochsTo(ctx context.Context, at place) error {
 	return err
 }
 
-// create starts the backup and gives it an ID, unless the place may be that of a listed one which is away.
+// create starts the backup and gives it an ID, unless the place may be the mount point of one that is away.
 func (s *Stream) create(ctx context.Context, listed backups.Listed) error {
 	var at place = inFolder(s.Folder)
 	if s.Bucket != nil {
@@ -113,6 +114,10 @@ func (s *Stream) create(ctx context.Context, listed backups.Listed) error {
 }
 
 func (s *Stream) checkMayCreate(ctx context.Context, at place, listed backups.Listed) error {
+	// A mount point has no manifest. Whatever this place has held, it gets a new ID, so it is not taken for that.
+	if err := at.has(manifestFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	fed, err := fedAt(s.Data, at)
 	if err != nil || fed == 0 && s.Bucket != nil {
 		return err
@@ -154,11 +159,11 @@ func (s *Stream) identify(ctx context.Context, at place, id uint64, listed backu
 	if err := noteFed(s.Data, at, id); err != nil {
 		return err
 	}
-	s.id, s.start = id, nil
+	s.id, s.start, s.proof = id, nil, proof{}
 	return nil
 }
 
-func (s *Stream) appendTo(ctx context.Context, at place, log backups.Log) (*pb.Backup, error) {
+func (s *Stream) appendTo(ctx context.Context, at stampedPlace, log backups.Log) (*pb.Backup, error) {
 	if err := s.findStart(at, log); err != nil {
 		return nil, explainForeign(err, s.Data, at.path(""))
 	}
@@ -167,11 +172,17 @@ func (s *Stream) appendTo(ctx context.Context, at place, log backups.Log) (*pb.B
 		return nil, err
 	}
 	s.log.store = folderStore{entries}
+	if err := s.log.doubtChanged(at); err != nil {
+		return nil, err
+	}
 	if time.Since(s.scrubbed) >= scrubEvery {
 		s.log.doubtNext()
 		s.scrubbed = time.Now()
 	}
 	word, err := s.log.appendOrConfirm(ctx, s.start, log)
+	if err == nil {
+		err = s.checkFoundable(at)
+	}
 	if err != nil {
 		return nil, explainForeign(err, s.Data, at.path(""))
 	}
@@ -187,8 +198,11 @@ func (s *Stream) appendTo(ctx context.Context, at place, log backups.Log) (*pb.B
 func (s *Stream) findStart(at place, log backups.Log) error {
 	b := &Backup{place: at, Network: s.Network, KeepersBucket: s.KeepersBucket}
 	err := b.readManifest()
-	if err != nil || b.Epoch+1 == s.start.GetEpoch() {
-		return err
+	if err != nil {
+		return unfoundable(err)
+	}
+	if b.Epoch+1 == s.start.GetEpoch() {
+		return nil
 	}
 	end := s.Genesis
 	if b.Epoch > 0 {
@@ -196,7 +210,7 @@ func (s *Stream) findStart(at place, log backups.Log) error {
 			return errBackupAhead
 		}
 		if end, err = b.endAsKeepers(s.Data); err != nil {
-			return err
+			return unfoundable(err)
 		}
 	}
 	if err := b.openLog(); err != nil {

@@ -56,6 +56,10 @@ func (v shakyVolume) sub(name string) (disk.FS, error) {
 
 func (v shakyVolume) archiveToExtend(uint64) (disk.FS, error) { return v.sub(setup.ArchiveFolder) }
 
+func (v shakyVolume) stamper(string, string) (stamper, error) {
+	return func(string) (stamp, error) { return missing, v.step() }, v.step()
+}
+
 type shakyFolder struct {
 	disk.FS
 	step step
@@ -173,7 +177,7 @@ func TestWhicheverCallToItsVolumeFailsABackupKeepsAndGivesAllThatWasConfirmed(t 
 			s := m.streamTo("", late)
 			s.id = id
 			_ = s.copyEpochsTo(ctx, at) // a feeder appends all the same
-			_, err := s.appendTo(ctx, at, log)
+			_, err := s.appendTo(ctx, at.(shakyVolume), log)
 			return err
 		}},
 		"verify": {behind, `"second"`, func(at place) error {

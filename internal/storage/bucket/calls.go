@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -137,22 +138,36 @@ func (b *Bucket) Range(name string, offset, length int64) (data []byte, size int
 func (b *Bucket) listPrefix() string { return strings.TrimPrefix(b.prefix+"/", "/") }
 
 // List returns the sorted names of the files, without those under longer prefixes.
-func (b *Bucket) List() (names []string, _ error) {
-	prefix := b.listPrefix()
+func (b *Bucket) List() ([]string, error) {
+	objects, err := b.ListFrom("")
+	return slices.Sorted(maps.Keys(objects)), err
+}
+
+// Object is what a listing says of a file.
+type Object struct {
+	Size int64
+	ETag string
+}
+
+// ListFrom returns, by name, the files of List from the given name on. It may add some before that.
+func (b *Bucket) ListFrom(first string) (map[string]Object, error) {
+	options, objects := minio.ListObjectsOptions{Prefix: b.listPrefix()}, map[string]Object{}
+	if first != "" {
+		options.StartAfter = options.Prefix + first[:len(first)-1]
+	}
 	err := b.call("list", "", func(ctx context.Context, progress func()) error {
-		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 			if object.Err != nil {
 				return object.Err
 			}
 			progress()
 			if !strings.HasSuffix(object.Key, "/") {
-				names = append(names, strings.TrimPrefix(object.Key, prefix))
+				objects[strings.TrimPrefix(object.Key, options.Prefix)] = Object{object.Size, object.ETag}
 			}
 		}
 		return ctx.Err()
 	})
-	slices.Sort(names)
-	return names, err
+	return objects, err
 }
 
 // Remove deletes a file, if it is there.

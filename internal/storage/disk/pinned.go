@@ -136,6 +136,12 @@ func (p Pinned) Rename(from, to string) error {
 	return p.named(onceUnshared(func() error { return p.root.Rename(p.at(from), p.at(to)) }))
 }
 
+// Stat describes a file.
+func (p Pinned) Stat(name string) (fs.FileInfo, error) {
+	info, err := p.root.Stat(p.at(name))
+	return info, p.named(err)
+}
+
 // Chmod changes a file's mode.
 func (p Pinned) Chmod(name string, mode fs.FileMode) error {
 	return p.named(p.root.Chmod(p.at(name), mode))

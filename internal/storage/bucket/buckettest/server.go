@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"net/http"
@@ -135,12 +136,16 @@ func send(w http.ResponseWriter, r *http.Request, content []byte, fault Fault) {
 }
 
 func (s *Server) list(w http.ResponseWriter, bucket, prefix string) {
-	type object struct{ Key string }
+	type object struct {
+		Key, ETag string
+		Size      int
+	}
 	type ListBucketResult struct{ Contents []object }
 	var result ListBucketResult
 	for _, path := range s.Paths() {
 		if name, within := strings.CutPrefix(path, bucket+"/"+prefix); within && !strings.Contains(name, "/") {
-			result.Contents = append(result.Contents, object{prefix + name})
+			content := s.Get(path)
+			result.Contents = append(result.Contents, object{prefix + name, fmt.Sprint(crc32.ChecksumIEEE(content)), len(content)})
 		}
 	}
 	_ = xml.NewEncoder(w).Encode(result) // the client has left
