@@ -237,7 +237,7 @@ A new generation under the same leader does not restart them. A faulty leader ca
 
 ### When a keeper halts
 
-Each beat also has the sender's hash of the last entry that both keepers have committed. A keeper halts if two others dispute its hash (one, in a pair), or if it is shown a commit or a sealed snapshot that its committed chain contradicts. A lone keeper's old disk halts only itself: neither its word nor a commit of the time when it was alone counts with a keeper that has another roster by now. A keeper that halts beats for 0.3 s more, so that the others halt too, and does not start again. Once the others have compacted past a fork, only the archive can show it.
+Each beat also has the sender's hash of the last entry that both keepers have committed. A keeper halts if two others dispute its hash (one, in a pair), or if it is shown a commit or a sealed snapshot that its committed chain contradicts. [The floor](floor.md) has since widened these rules. A lone keeper's old disk halts only itself: neither its word nor a commit of the time when it was alone counts with a keeper that has another roster by now. A keeper that halts beats for 0.3 s more, so that the others halt too, and does not start again. Once the others have compacted past a fork, only the archive can show it.
 
 ## Version 5
 

@@ -80,7 +80,7 @@ func TestADamagedFloorIsNamed(t *testing.T) {
 	if err := os.WriteFile(floors[0], stored, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := keeper.Open(c.Config(1)); err == nil || !strings.Contains(err.Error(), floors[0]) || strings.Contains(err.Error(), "data folder") {
+	if _, err := keeper.Open(c.Config(1)); err == nil || !strings.Contains(err.Error(), floors[0]) || strings.Contains(err.Error(), "aside") {
 		t.Errorf("a start gives %v", err)
 	}
 }

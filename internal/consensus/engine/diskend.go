@@ -1,9 +1,10 @@
 package engine
 
 import (
-	"fmt"
+	"errors"
 
 	"kestrelgrid.example/assay/internal/consensus"
+	"kestrelgrid.example/assay/internal/storage/disk"
 )
 
 // A disk that may be old catches up without a quorum. The operator who is to vouch for it must still see where it ended,
@@ -28,12 +29,13 @@ func (n *Node) endFile() consensus.File { return consensus.File{Dir: n.cfg.Data,
 // recallDiskEnd follows the loading of the log.
 func (n *Node) recallDiskEnd() error {
 	data, err := n.endFile().Read()
-	if data == nil {
+	if _, damaged := errors.AsType[*disk.CorruptError](err); data == nil && !damaged {
 		return err
 	}
 	var end consensus.DiskEnd
-	if err := decodeAs(formatDiskEnd, data, &end); err != nil {
-		return fmt.Errorf("%s: %w", n.cfg.Data.Path(diskEndFile), err)
+	if decodeAs(formatDiskEnd, data, &end) != nil {
+		n.cfg.Logger.Warn("cannot tell where this disk ended, so it counts as the oldest until it has caught up", "reason", err)
+		end = consensus.DiskEnd{Index: 1}
 	}
 	n.endNote = endNoted
 	if n.whole { // guard: disk-end-outlasts-restarts

@@ -35,7 +35,7 @@ func readFloor(file consensus.File) (f floor, err error) {
 	}
 	if err != nil {
 		// The cause is not wrapped, since the remedy for other damage is to move the data folder aside.
-		return f, fmt.Errorf("this keeper's floor: %v; put another keeper's copy of that file in its place", err) //nolint:errorlint
+		return f, fmt.Errorf("this keeper's floor: %v; put another keeper's copy of that file in its place, or delete it if this keeper's disk is the one it last wrote to", err) //nolint:errorlint
 	}
 	return f, nil
 }

@@ -160,6 +160,12 @@ func (n *Node) isMember(id uint64) bool {
 	return n.state.Generation.Has(id) || slices.Contains(wanted.Voters, id) || slices.Contains(wanted.Joining, id)
 }
 
+// isNamed reports whether the network file or a later signed roster has a keeper, or it votes in Raft's log.
+func (n *Node) isNamed(id uint64) bool {
+	isLater := n.cfg.LaterVoters != nil && slices.Contains(n.cfg.LaterVoters(), id)
+	return isLater || slices.Contains(n.cfg.Members, id) || slices.Contains(n.succession.bequest.Voters, id)
+}
+
 // peers returns the other members, and any further keepers that are live. A disk that may be old
 // does not know the members, so until the keeper has rejoined, those named outside it count too.
 func (n *Node) peers() []*link {

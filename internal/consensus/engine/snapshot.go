@@ -92,6 +92,10 @@ func (n *Node) findSeals(hash voting.Digest, given ...Seal) (seals []Seal) {
 		if s.Keeper != n.cfg.ID && n.floor.hasRetired(s.Keeper) { // guard: seal-is-not-retired
 			continue
 		}
+		// A newcomer has no floor, and cannot tell a keeper that is leaving from one that has left. But only one leaves at a time.
+		if len(seals) == 1 && !n.floor.isSet() && !n.isNamed(seals[0].Keeper) && !n.isNamed(s.Keeper) { // guard: one-seal-is-named
+			continue
+		}
 		isNew := len(seals) == 0 || len(seals) == 1 && seals[0].Keeper != s.Keeper
 		if s.Hash == hash && isNew && n.cfg.Keys.Verify(s.Keeper, hash[:], s.Signature[:]) {
 			seals = append(seals, s)

@@ -120,6 +120,7 @@ var bugs = []bug{
 	never("commit-leads-to-floor"),
 	never("lone-word-is-seconded"),
 	never("seal-is-not-retired"),
+	never("one-seal-is-named"),
 	always("seals-are-renewed"),
 	swap("pass-on-floor", "$a.OpenedBy", "voting.Certificate(nil)"),
 	never("halt-off-the-floor"),
@@ -179,6 +180,7 @@ var bugs = []bug{
 
 // scripts name the test that catches a bug, where random schedules seldom or never do.
 var scripts = map[string]string{
+	"one-seal-is-named":          "TestARetiredKeySealsNoSnapshot",
 	"floor-binds":                "TestSchedules$/^6-keepers-old-old-past",
 	"commit-leads-to-floor":      "TestSchedules$/^6-keepers-liar-old-past",
 	"disk-end-outlasts-restarts": "TestSchedules$/^6-keepers-old-old-past",

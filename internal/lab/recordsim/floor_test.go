@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/consensustest"
 	"kestrelgrid.example/assay/internal/consensus/engine"
+	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 )
 
@@ -116,29 +117,43 @@ func TestALiarThatWasOneOfAPairHaltsNobody(t *testing.T) {
 	}
 }
 
-func TestARetiredKeySealsNoSnapshot(t *testing.T) {
-	c := running(t, 4)
-	c.join()
-	c.changeTo(1, 2, 3, 5)
-	c.propose(1, "x")
-	c.compact(0)
-	forged := 0
+// forgeSnapshots puts a false one with some keepers' seals in the place of each that is sent, and counts them.
+func (c *cluster) forgeSnapshots(sealers ...uint64) (forged *int) {
+	forged = new(int)
 	c.lose(func(m engine.Message) bool {
 		if s, is := m.Body.(*engine.Snapshot); is {
 			s.State, s.Seals = []byte("made up"), nil
-			for _, id := range []uint64{1, 4} {
+			for _, id := range sealers {
 				seal := engine.Seal{Keeper: id, Hash: s.Hash()}
 				copy(seal.Signature[:], consensustest.Keys(id).Sign(seal.Hash[:]))
 				s.Seals = append(s.Seals, seal)
 			}
-			forged++
+			*forged++
 		}
 		return false
 	})
-	c.wipe(2)
-	c.run(5 * second)
-	c.want(forged > 0 && c.status(2).Commit == 0, "keeper 2 was sent %d false snapshots, and has entries", forged)
-	c.expectSurvival()
+	return forged
+}
+
+// Keepers 3 and 4 are replaced, and run on.
+func TestARetiredKeySealsNoSnapshot(t *testing.T) {
+	for victim, sealers := range map[uint64][]uint64{2: {1, 4}, 7: {3, 4}} {
+		c := running(t, 4)
+		c.changeTo(1, 2, c.join(), c.join())
+		c.propose(1, "x")
+		c.compact(0)
+		forged := c.forgeSnapshots(sealers...)
+		if victim == 2 {
+			c.wipe(victim)
+		} else {
+			c.ids = append(c.ids, c.addKeeper(victim, memdisk.New()).id)
+			c.commitOrder(consensus.Members{Voters: c.lastOrder().Voters, Joining: []uint64{victim}})
+		}
+		c.run(5 * second)
+		c.want(*forged > 0 && c.status(victim).Commit == 0, "keeper %d was sent %d false snapshots, and has entries", victim, *forged)
+		c.lose(nil)
+		c.until("the keeper to be filled", func() bool { return c.has(victim, "x") })
+	}
 }
 
 // The pair's snapshot has its second seal from a keeper that has since left, and that the old disk never knew.
@@ -183,7 +198,7 @@ func TestAFloorThatOnlyOneKeeperHasReachedStopsNothing(t *testing.T) {
 	c.propose(1, "x")
 	c.join()
 	then := c.moment()
-	c.lose(func(m engine.Message) bool { return m.To != 1 && hidesClosingsCommit(c, m) })
+	c.lose(func(m engine.Message) bool { return m.To == 3 || m.To == 2 && hidesClosingsCommit(c, m) })
 	c.changeTo(c.ids...)
 	c.want(len(c.at(2).State().Generation.Roster) == 2, "keeper 2 has the commit")
 	c.putBackDisk(1, then)
@@ -270,7 +285,10 @@ func TestAnOldDiskShowsWhereItEndedUntilItHasRejoined(t *testing.T) {
 		c.want(c.has(1, "x") && c.status(1).Disk == ended, "keeper 1 shows %+v, and ended at %+v", c.status(1).Disk, ended)
 		c.start(1)
 	}
-	c.start(2)
+	c.want(disk.WriteFile(c.at(1).disk, "disk-end", []byte("damaged")) == nil, "cannot damage the file")
+	c.at(1).ended = consensus.DiskEnd{Index: 1}
+	c.start(1, 2)
+	c.want(c.status(1).Disk.Stamp == 0, "with a damaged file, keeper 1 shows %+v", c.status(1).Disk)
 	c.expectSurvival()
 	c.run(second)
 	reached := c.status(1).Disk

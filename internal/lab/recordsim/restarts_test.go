@@ -118,14 +118,19 @@ func TestALoneKeeperRestartsByItself(t *testing.T) {
 }
 
 func TestADiskFromBeforeGrowthDoesNotRunAlone(t *testing.T) {
-	c := running(t, 1)
-	c.backUp(1)
-	c.changeTo(1, c.join(), c.join())
-	c.propose(1, "x")
-	c.partition([]uint64{1})
-	c.rollBack(1)
-	c.expectStuck(1)
-	c.expectSurvival()
+	for _, hasFloor := range []bool{true, false} {
+		c := running(t, 1)
+		c.backUp(1)
+		c.changeTo(1, c.join(), c.join())
+		c.propose(1, "x")
+		c.partition([]uint64{1})
+		if !hasFloor { // then only its network file names the others
+			c.at(1).keys.Wipe()
+		}
+		c.rollBack(1)
+		c.expectStuck(1)
+		c.expectSurvival()
+	}
 }
 
 // Here nothing outside the data folder names the newcomers, so only they can tell the old disk.

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/assay/internal/legacy/replica"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/storage/wal"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/wake"
 )
 
@@ -307,6 +308,21 @@ func TestDisksFromBeforeTheHandoverStartNoRaft(t *testing.T) {
 		c.start(2)
 		time.Sleep(10 * time.Second)
 		c.checkHandedOver(lastWord, "after")
+	})
+}
+
+// A keeper gets its first floor only after the handover.
+func TestKnownIssueTwoOldDisksOfAPairRunOnRaft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		c.ids = []uint64{1, 2, 3, 4, 5, 6} // as the network file has them by now
+		for _, id := range c.ids[:2] {
+			c.at(id).stop()
+			c.start(id)
+		}
+		time.Sleep(10 * time.Second)
+		s := c.at(1).Status()
+		knownbug.Want(t, s.Recovering, "two disks of a former pair have %+v", s)
 	})
 }
 
