@@ -16,6 +16,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [The seed](seed.md) | A threshold signature of the seal, so no keeper knows or chooses it. |
 | [Pay and weight](two-formulas.md) | Each epoch is paid in full, a fifth of it for checking. Weight moves a fifth of the way to the pace. |
 | [Signed votes](signed-votes.md) | Two rounds of signed votes order the log. With six keepers, a liar and an old disk together cannot fork it. |
+| [A floor for each keeper](floor.md) | A file outside the data folder keeps a keeper from believing an earlier roster. |
 | [No keeper's word alone](keepers-check-each-other.md) | Batches are signed, openings have a witness, and one keeper's ruling covers only its stripe. |
 | [The service clock](service-clock.md) | A window counts only the time in which a majority of keepers say that they served hosts. |
 | [Closing notes](closing-notes.md) | A host's last raises go to every keeper, and count if two held them at the deadline. |

@@ -306,6 +306,8 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 118 | [What a host keeps, and its documented steps](118-a-hosts-folder.md) |
 | 120, 126 | [Figures that were not true](120-wrong-figures.md) |
 | 124 | [After a late epoch, keepers seemed to answer nothing](124-standbys-piled-up.md) |
+| 130 | [An old roster forked six keepers](130-an-old-roster-forked-six-keepers.md) |
+| 131 | [One restart hid an old disk from `assay vouch`](131-a-restart-hid-an-old-disk.md) |
 | 132 | [A backup passed on no evidence](132-backup-on-no-evidence.md) |
 | 134 | [Keys that had lost their right read new payout addresses](134-former-readers.md) |
 | 135 | [`go-live` misread files](135-go-live-misread-files.md) |
