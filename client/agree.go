@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"kestrelgrid.example/assay/internal/wire/agree"
 	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -26,16 +29,10 @@ func (c *Client) crowdSlack() time.Duration { return time.Duration(c.signed.host
 // question makes a call with a client, and takes one keeper's word for it. It may run for several keepers at once.
 type question[T any] func(context.Context, *Client) (T, error)
 
-// need says whose word an answer takes. The zero value is two keepers' for every field of a look-up. Any refusal takes two.
-type need[T any] struct {
+// need says how keepers are asked. The zero value is two keepers' word for a look-up. Any refusal takes two.
+type need struct {
 	// keepers returns how many of a roster's must give the answer.
 	keepers func(roster int) int
-	// proven reports whether an answer needs no second keeper.
-	proven func(T) bool
-	// gist returns the part of an answer that must be the same.
-	gist func(T) string
-	// alone reports whether to take the word of the only keeper that speaks.
-	alone func(context.Context, opinion[T]) bool
 	// isPost is set if a keeper that has taken the request will not change its answer. It answers a repeat
 	// from its own record, and so carries the request out if the first answer was false.
 	isPost bool
@@ -45,39 +42,74 @@ type need[T any] struct {
 	twoAtOnce bool
 }
 
-func isAny[T any](T) bool { return true }
+// waiver says when one keeper's word will do. With the zero value it never does.
+type waiver[T proto.Message] struct {
+	// proven reports whether an answer needs no second keeper.
+	proven func(T) bool
+	// alone reports whether to take the word of the only keeper that speaks, once all have been asked by name.
+	alone func(context.Context, opinion[T]) bool
+}
 
-func anyGist[T any](T) string { return "" }
+// anyAnswer is the waiver for an answer that the question itself has checked, or on which nothing rests.
+func anyAnswer[T proto.Message]() waiver[T] { return waiver[T]{proven: func(T) bool { return true }} }
 
 // confirming marks the context of a question, whose calls are not confirmed again one by one.
 type confirming struct{}
 
-// confirm returns the first answer or refusal that has the word that it needs.
-// It first asks as any call does, which finds servers that the network file lacks, and has a post logged only once.
-func confirm[T any](ctx context.Context, c *Client, ask question[T], n need[T]) (T, error) {
+// confirm returns an answer or refusal that enough keepers have given, in every field.
+// So a question that needs only a part of a keeper's answer returns only that part.
+func confirm[T proto.Message](ctx context.Context, c *Client, ask question[T], n need) (agree.Confirmed[T], error) {
+	o := consult(ctx, c, ask, n, waiver[T]{})
+	speakers.Note(ctx, o.keeper)
+	return o.confirmed, o.err
+}
+
+// confirmUnless is confirm for a caller that takes one keeper's word where a waiver says so.
+func confirmUnless[T proto.Message](ctx context.Context, c *Client, ask question[T], n need, w waiver[T]) (T, error) {
+	return consult(ctx, c, ask, n, w).give(ctx)
+}
+
+// consult first asks as any call does, which finds servers that the network file lacks, and has a post logged only once.
+func consult[T proto.Message](ctx context.Context, c *Client, ask question[T], n need, w waiver[T]) opinion[T] {
 	if c.namesKeeper() {
-		return ask(ctx, c)
+		var o opinion[T]
+		o.answer, o.keeper, o.err = whoAnswers(ctx, c, ask)
+		return o.ofTheOnlyKeeper()
 	}
 	ctx = context.WithValue(ctx, confirming{}, true)
-	if n.proven == nil {
+	if w.proven == nil {
 		c.leaveSilent(ctx)
 		ctx = asOf(ctx, latestEntry)
 	}
 	n.twoAtOnce = n.twoAtOnce && !c.isAlone()
-	t := &tally[T]{need: n, client: c, ask: ask}
+	t := &tally[T]{need: n, waiver: w, client: c, ask: ask}
 	var first opinion[T]
 	if !c.fileOnly && !t.twoAtOnce {
 		first = t.hear(ctx, c)
-		if !first.counts() || t.isProven(first) || c.isAlone() { // guard: second-refusal
-			return first.give(ctx)
+		if !first.counts() || t.isProven(first) { // guard: second-refusal
+			return first
+		}
+		if c.isAlone() {
+			return first.ofTheOnlyKeeper()
 		}
 	}
-	return t.decide(ctx, first).give(ctx)
+	return t.decide(ctx, first)
 }
 
 // asking returns the question that a method of the client asks with a request.
 func asking[Q, R any](method func(*Client, context.Context, Q) (R, error), request Q) question[R] {
 	return func(ctx context.Context, c *Client) (R, error) { return method(c, ctx, request) }
+}
+
+// keeping returns a question that gives only a part of another's answer.
+func keeping[T any](ask question[T], part func(T) T) question[T] {
+	return func(ctx context.Context, c *Client) (none T, _ error) {
+		answer, err := ask(ctx, c)
+		if err != nil {
+			return none, err
+		}
+		return part(answer), nil
+	}
 }
 
 // whoAnswers asks a question, and also returns the keeper that has answered, or 0 if that is not one.
@@ -90,8 +122,8 @@ func whoAnswers[T any](ctx context.Context, c *Client, ask question[T]) (_ T, ke
 	return answer, keeper, err
 }
 
-// ifReachable is a need's alone for what can be read while only one keeper is up. The caller is warned of such an answer.
-func ifReachable[T any](c *Client) func(context.Context, opinion[T]) bool {
+// ifReachable is a waiver's alone for what can be read while only one keeper is up. The caller is warned of such an answer.
+func ifReachable[T proto.Message](c *Client) func(context.Context, opinion[T]) bool {
 	return func(_ context.Context, o opinion[T]) bool {
 		if o.err == nil {
 			c.noteUnconfirmed(o.keeper)
@@ -118,21 +150,35 @@ func isKeepersRefusal(err error) bool {
 }
 
 // opinion is what one keeper has said.
-type opinion[T any] struct {
+type opinion[T proto.Message] struct {
 	// keeper is 0 if it is not known.
 	keeper uint64
 	answer T
 	err    error
-	gist   string
-	moving []uint64
 	date   *pb.AsOf
-	took   time.Duration
+	// word is nil unless the opinion counts. confirmed is set only in a call's result, if that is no waiver's.
+	word      *agree.Word[T]
+	confirmed agree.Confirmed[T]
+	took      time.Duration
 	// way is how the keeper was asked, and last is set if it is not asked again so.
 	way  *Client
 	last bool
 }
 
 func (o opinion[T]) counts() bool { return o.err == nil || isKeepersRefusal(o.err) }
+
+// sharedAs returns the opinion that enough keepers share.
+func sharedAs[T proto.Message](c agree.Confirmed[T]) opinion[T] {
+	return opinion[T]{keeper: c.Keeper(), answer: c.Answer(), err: c.Refusal(), confirmed: c}
+}
+
+// ofTheOnlyKeeper confirms an opinion where the network has one keeper, or the caller has named one.
+func (o opinion[T]) ofTheOnlyKeeper() opinion[T] {
+	if o.err == nil {
+		o.confirmed, _, _ = agree.Among([]*agree.Word[T]{agree.Said(o.keeper, o.answer, nil)}, []*pb.Keeper{{Id: o.keeper}}, 1)
+	}
+	return o
+}
 
 // give returns an opinion to the caller, and notes whose it is.
 func (o opinion[T]) give(ctx context.Context) (T, error) {

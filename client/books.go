@@ -6,28 +6,18 @@ import (
 	"iter"
 
 	"kestrelgrid.example/assay/internal/support/paging"
+	"kestrelgrid.example/assay/internal/wire/agree"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
 // Books returns the network's totals at the end of an epoch, or so far in the open one, which 0 stands for. Two keepers have given the same.
 func (c *Client) Books(ctx context.Context, epoch uint64) (*pb.Books, error) {
-	return c.agreedBooks(ctx, epoch, func(books *pb.Books) string {
-		if !books.GetSettled() {
-			books = &pb.Books{Epoch: books.GetEpoch(), Totals: books.GetTotals()} // its stamp moves with each entry
-		}
-		return books.String()
-	})
-}
-
-func (c *Client) agreedBooks(ctx context.Context, epoch uint64, gist func(*pb.Books) string) (*pb.Books, error) {
-	agreed, err := confirmGist(ctx, c, (*Client).ListFigures, &pb.ListFiguresRequest{Epochs: []uint64{epoch}}, func(answer *pb.ListFiguresResponse) string {
-		return gist(answer.GetFigures()[0].GetBooks())
-	})
+	agreed, err := confirm(ctx, c, asking((*Client).ListFigures, &pb.ListFiguresRequest{Epochs: []uint64{epoch}}), need{})
 	if err != nil {
 		return nil, err
 	}
-	return agreed.GetFigures()[0].GetBooks(), nil
+	return agreed.Answer().GetFigures()[0].GetBooks(), nil
 }
 
 // Figures returns the figures of each of some epochs.
@@ -66,7 +56,7 @@ func (c *Client) Orders(ctx context.Context, first, last uint64) iter.Seq2[*pb.O
 func (c *Client) ListOrders(ctx context.Context, r *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListOrdersResponse, error) {
 		page, err := e.unary().ListOrders(ctx, dated(ctx, r))
-		if err == nil && !advances(r, page) {
+		if err == nil && !agree.Advances(r, page) {
 			return nil, errors.New("its page of orders ends before it begins")
 		}
 		return page, err

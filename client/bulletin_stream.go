@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/bounded"
+	"kestrelgrid.example/assay/internal/wire/agree"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/schedule"
@@ -124,7 +125,7 @@ func (s *bulletinStream) receive(request *pb.StreamBulletinsRequest) error {
 			s.due.Reset(0)
 			return nil
 		}
-		s.takeEarly(news, message.GetEarlyNews())
+		s.takeEarly(news.Answer(), message.GetEarlyNews())
 		dueIn := bulletinBeat + s.staleLimit() - max(age, 0)
 		s.due.Reset(dueIn)
 		s.overdue.Reset(dueIn + schedule.Limit)
@@ -164,15 +165,14 @@ func (s *subscription) earlyBeside(b Bulletin) (early *pb.News) {
 }
 
 // check returns a message's news, if two keepers have signed them.
-func (s *bulletinStream) check(message *pb.StreamBulletinsResponse) (*pb.News, error) {
+func (s *bulletinStream) check(message *pb.StreamBulletinsResponse) (agree.Confirmed[*pb.News], error) {
 	cluster, b := s.client.cluster, message.GetBulletin()
 	cluster.followAll(&pb.Followed{Roster: message.GetRoster(), Relays: message.GetRelays()})
 	cluster.watchedAt.Store(new(time.Now()))
 	if len(message.GetNews()) > 0 {
 		s.encoded = message.GetNews()
 	}
-	news, err := bulletins.ReadNews(b, s.encoded)
-	return news, cmp.Or(err, cluster.checker().Bulletin(b))
+	return agree.Signed(cluster.checker(), b, s.encoded)
 }
 
 // streamFrom reads the stream of its context's endpoint, in frames or else over Connect. It always ends with an error.

@@ -15,6 +15,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/agree"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -271,9 +272,10 @@ func (s *subscription) noteLate(stream *bulletinStream) (hadOpened bool) {
 func isServersRefusal(err error) bool { return isRefusal(err) || connect.IsWireError(err) }
 
 // offer keeps a stream's bulletin, unless it is outdated, and returns its age. A stream's first must be current. After that, late news are better than none.
-func (s *subscription) offer(from *bulletinStream, b *pb.Bulletin, news *pb.News) (age time.Duration) {
+func (s *subscription) offer(from *bulletinStream, b *pb.Bulletin, signed agree.Confirmed[*pb.News]) (age time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	news := signed.Answer()
 	now, e := s.clock.now(), news.GetEpoch()
 	age = time.Duration(now-b.GetStamp()) * time.Millisecond
 	_, hadOpened := s.alive[from]
@@ -296,7 +298,7 @@ func (s *subscription) offer(from *bulletinStream, b *pb.Bulletin, news *pb.News
 	}
 	s.newest = Bulletin{Index: b.GetIndex(), Stamp: b.GetStamp(), News: news}
 	s.client.signed.noteTime(now, time.Now())
-	s.client.noteNews(e, news.GetHosts())
+	s.client.noteNews(signed)
 	return age
 }
 

@@ -13,7 +13,7 @@ import (
 // isShort reports whether so many of some keepers have failed that the rest are too few to agree.
 func (t *tally[T]) isShort(keepers []*pb.Keeper) bool {
 	hasFailed := func(k *pb.Keeper) bool { return len(t.heard[k.GetId()]) > 0 && !t.hasSpoken(k) }
-	return len(slices.DeleteFunc(slices.Clone(keepers), hasFailed)) < t.needed(len(keepers), nil)
+	return len(slices.DeleteFunc(slices.Clone(keepers), hasFailed)) < t.needed(len(keepers))
 }
 
 func (t *tally[T]) hasSpoken(k *pb.Keeper) bool {

@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/wire/agree"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // While the record is busy, no two keepers need ever read the same state. So each says after which entry it has read,
@@ -31,21 +31,6 @@ func dated[Q proto.Message](ctx context.Context, request Q) Q {
 
 func asOf(ctx context.Context, index uint64) context.Context {
 	return context.WithValue(ctx, entryKey{}, index)
-}
-
-// undated parts an answer from its date, which is nil if it has none. An observer may hold the answer, so that stays as it is.
-func undated[T any](answer T) (T, *pb.AsOf) {
-	whole, canBe := any(answer).(pb.Dated)
-	if !canBe || whole.GetAsOf() == nil {
-		return answer, nil
-	}
-	rest := whole.ProtoReflect().New()
-	for field, value := range whole.ProtoReflect().Range {
-		rest.Set(field, value)
-	}
-	rest.SetUnknown(whole.ProtoReflect().GetUnknown())
-	pb.SetAsOf(rest.Interface().(pb.Dated), nil)
-	return rest.Interface().(T), whole.GetAsOf()
 }
 
 // pair is a keeper that is asked again, and the one as of whose entry.
@@ -75,7 +60,7 @@ func (t *tally[T]) align(ctx context.Context, o opinion[T]) {
 			}
 			again := t.hear(asOf(ctx, later.date.GetIndex()), way)
 			select {
-			case t.alignments <- alignment[T]{p, later, again.isLike(later) && again.hasNumbersOf(later)}:
+			case t.alignments <- alignment[T]{p, later, again}:
 			case <-ctx.Done():
 			}
 		})
@@ -83,22 +68,16 @@ func (t *tally[T]) align(ctx context.Context, o opinion[T]) {
 }
 
 // alignment is the outcome of asking a keeper as of another's answer.
-type alignment[T any] struct {
+type alignment[T proto.Message] struct {
 	pair
-	opinion opinion[T]
-	isSame  bool
+	first, again opinion[T]
 }
 
 func (t *tally[T]) noteAlignment(a alignment[T]) {
 	delete(t.aligning, a.pair)
-	if a.isSame {
-		t.aligned = append(t.aligned, a)
+	if a.again.err == nil {
+		t.aligned = append(t.aligned, []*agree.Word[T]{a.first.word, a.again.word})
 	}
 }
 
 func (o opinion[T]) isDated() bool { return o.date != nil }
-
-// canAlign reports whether two sound keepers that gave these answers could read the same entry. Those of version 5 cannot, and stop under later rules.
-func canAlign[T any](a, b opinion[T]) bool {
-	return a.isDated() && b.isDated() || max(a.date.GetRules(), b.date.GetRules()) >= protocol.Version6
-}

@@ -7,10 +7,11 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -79,10 +80,10 @@ func (c *Client) FeedFromNow(ctx context.Context, last uint64) iter.Seq2[[]proof
 	}
 }
 
-// awaitBooks is Books, through any outage. Two keepers have also given the same stamp.
+// awaitBooks is Books, through any outage.
 func (c *Client) awaitBooks(ctx context.Context, epoch uint64) (*pb.Books, error) {
 	for {
-		books, err := c.agreedBooks(ctx, epoch, (*pb.Books).String)
+		books, err := c.Books(ctx, epoch)
 		if !Retryable(err) {
 			return books, err
 		}
@@ -235,16 +236,16 @@ func (f *follower) take(ctx context.Context, page []proof.Item) bool {
 // checkPlace ends the feed if two keepers deny its next place. Any other refusal may pass, such as that of an older release.
 func (f *follower) checkPlace(ctx context.Context) {
 	request := &pb.GetFeedRequest{From: f.next.Load(), PageSize: 1}
-	denies := func(ctx context.Context, keeper *Client) (bool, error) {
+	denies := func(ctx context.Context, keeper *Client) (*wrapperspb.BoolValue, error) {
 		_, err := keeper.GetFeed(ctx, request)
 		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
-			return true, nil
+			return wrapperspb.Bool(true), nil
 		}
-		return false, err
+		return wrapperspb.Bool(false), err
 	}
-	denied, err := confirm(ctx, f.client, denies, need[bool]{gist: strconv.FormatBool})
+	denied, err := confirm(ctx, f.client, denies, need{})
 	switch {
-	case err != nil || !denied:
+	case err != nil || !denied.Answer().GetValue():
 	case f.after == proof.Cursor{} && request.GetFrom().GetIndex() == 0:
 		f.stop(pb.Refuse(pb.Reason_REASON_NOT_FOUND, "this network has not reached epoch %d", request.GetFrom().GetEpoch()))
 	default:

@@ -380,6 +380,9 @@ func (m *mock) Export(_ context.Context, r *pb.ExportRequest, stream *connect.Se
 // ListHosts has three pages of one host, named after the page's token.
 // Each call for the open epoch finds a later one.
 func (m *mock) ListHosts(_ context.Context, r *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
+	if answer, is := scripted[*pb.ListHostsResponse](m, r.GetAsOf()); is {
+		return answer, nil
+	}
 	next := map[string]string{"": "b", "b": "c"}[r.GetPageToken()]
 	return &pb.ListHostsResponse{Hosts: []*pb.HostRecord{{Name: r.GetPageToken(), Epoch: cmp.Or(r.GetEpoch(), m.open.Add(1))}}, NextPageToken: next}, nil
 }

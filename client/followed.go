@@ -52,11 +52,9 @@ func (c *cluster) addFormerRelays(addresses []string) {
 
 // KeepUp holds a poll open until ctx ends, so that a program which may be idle for long still hears of each roster and list of relays.
 func (c *Client) KeepUp(ctx context.Context) {
-	anyOne := *c
-	anyOne.wary = false // nothing is taken from the answers but what the operator has signed
 	request := &pb.WatchRequest{WaitMs: (currentFor - silenceLimit).Milliseconds(), KnownGeneration: math.MaxUint64}
 	for ctx.Err() == nil {
-		watched, err := anyOne.Watch(ctx, request)
+		watched, err := c.watching(request)(ctx, c) // nothing is taken from it but what the operator has signed
 		request.AfterRevision = watched.GetEpoch().GetRevision()
 		if request.GetAfterRevision() == 0 {
 			_ = Pause(ctx, longestPause, err) // the loop notices the end of ctx

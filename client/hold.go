@@ -21,7 +21,7 @@ func (c *Client) GetSettingsForHold(ctx context.Context) (*pb.GetSettingsRespons
 			return s.GetApplied() >= said.answer.GetIndex() && s.GetEpoch().GetNumber() >= said.answer.GetEpoch().GetNumber()
 		})
 	}
-	return confirm(ctx, c, asking((*Client).GetSettings, new(pb.GetSettingsRequest)), need[answer]{alone: alone})
+	return confirmUnless(ctx, c, asking((*Client).GetSettings, new(pb.GetSettingsRequest)), need{}, waiver[answer]{alone: alone})
 }
 
 // onlyHolds reports whether an order consists of a hold or a release, and nothing else.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -21,8 +23,13 @@ func (c *Client) IsUnleased(ctx context.Context, host []byte, news *pb.Epoch) bo
 		Host: host, AfterRevision: max(news.GetRevision(), 1) - 1, WaitMs: catchUpWait.Milliseconds(),
 		Rules: protocol.Version, KnownGeneration: math.MaxUint64,
 	}
-	answer, err := confirm(ctx, c, asking((*Client).Watch, request), need[*pb.WatchResponse]{
-		proven: saysSo, gist: anyGist[*pb.WatchResponse], alone: ifReachable[*pb.WatchResponse](c), held: catchUpWait, twoAtOnce: true,
+	watch := c.watching(request)
+	ask := func(ctx context.Context, keeper *Client) (*wrapperspb.BoolValue, error) {
+		answer, err := watch(ctx, keeper)
+		return wrapperspb.Bool(saysSo(answer)), err
+	}
+	unleased, err := confirmUnless(ctx, c, ask, need{held: catchUpWait, twoAtOnce: true}, waiver[*wrapperspb.BoolValue]{
+		proven: (*wrapperspb.BoolValue).GetValue, alone: ifReachable[*wrapperspb.BoolValue](c),
 	})
-	return err == nil && saysSo(answer)
+	return err == nil && unleased.GetValue()
 }

@@ -178,13 +178,13 @@ func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error 
 		*pb.GetModuleResponse
 		source *endpoint
 	}
-	got, err := confirm(ctx, c, func(ctx context.Context, c *Client) (got part, err error) {
+	got, err := confirmUnless(ctx, c, func(ctx context.Context, c *Client) (got part, err error) {
 		got.GetModuleResponse, err = callOne(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetModuleResponse, error) {
 			got.source = e
 			return getPart(ctx, e, r)
 		})
 		return got, err
-	}, need[part]{proven: isAny[part]})
+	}, need{}, anyAnswer[part]())
 	if err == nil {
 		d.add(got.GetModuleResponse, got.source)
 	}

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -25,20 +24,21 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 		return c.postOrder(ctx, r)
 	}
 	type answer = *pb.PostOrderResponse
-	n := need[answer]{isPost: true, gist: func(a answer) string { return fmt.Sprint(a.GetShort()) }}
+	n := need{isPost: true}
+	var w waiver[answer]
 	if debits(r.GetOrder()) {
 		n.keepers = c.debitKeepers // guard: debit-keepers
 	}
 	if onlyHolds(r.GetOrder()) {
 		holds := func(s *pb.GetStatusResponse) bool { return s.GetEpoch().GetHoldEpoch() == r.GetOrder().GetHoldEpoch() }
-		n.alone = func(ctx context.Context, said opinion[answer]) bool {
+		w.alone = func(ctx context.Context, said opinion[answer]) bool {
 			return said.err == nil && c.nobodyDenies(ctx, said.keeper, holds)
 		}
 	}
 	var first opinion[answer]
 	repeat := repeater(r)
 	hash := sync.OnceValue(func() []byte { return protocol.OrderContentHash(r.GetOrder()) })
-	agreed, err := confirm(ctx, c, func(ctx context.Context, keeper *Client) (answer, error) {
+	post := func(ctx context.Context, keeper *Client) (answer, error) {
 		if keeper != c && first.err == nil {
 			return keeper.recallOr(ctx, r.GetOrder(), hash, repeat)
 		} else if keeper != c {
@@ -46,7 +46,9 @@ func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.Pos
 		}
 		first.answer, first.err = c.postOrder(ctx, r)
 		return first.answer, first.err
-	}, n)
+	}
+	// Only the first keeper can tell whether the order is new, so that is not compared.
+	agreed, err := confirmUnless(ctx, c, keeping(post, func(a answer) answer { return &pb.PostOrderResponse{Short: a.GetShort()} }), n, w)
 	switch {
 	case err == nil:
 		return &pb.PostOrderResponse{Repeated: first.answer.GetRepeated(), Short: agreed.GetShort()}, nil
@@ -66,8 +68,8 @@ func (c *Client) CheckDebitKeepers(ctx context.Context, order *pb.Order) error {
 	if !debits(order) {
 		return nil
 	}
-	n := need[*pb.GetSettingsResponse]{gist: anyGist[*pb.GetSettingsResponse], keepers: c.debitKeepers}
-	_, err := confirm(ctx, c, asking((*Client).GetSettings, new(pb.GetSettingsRequest)), n)
+	nothing := func(*pb.GetSettingsResponse) *pb.GetSettingsResponse { return new(pb.GetSettingsResponse) }
+	_, err := confirm(ctx, c, keeping(asking((*Client).GetSettings, new(pb.GetSettingsRequest)), nothing), need{keepers: c.debitKeepers})
 	return err
 }
 
@@ -107,50 +109,20 @@ func (c *Client) recallOr(ctx context.Context, o *pb.Order, hash func() []byte, 
 	return answer, err
 }
 
-// confirmGist makes a look-up until two keepers give answers with the same gist.
-func confirmGist[Q, R any](ctx context.Context, c *Client, lookUp func(*Client, context.Context, Q) (R, error), request Q, gist func(R) string) (R, error) {
-	return confirm(ctx, c, asking(lookUp, request), need[R]{gist: gist})
-}
-
-// Identify is GetAccounts for a caller that will send funds to the keys. Two keepers have given the same keys and names.
+// Identify is GetAccounts for a caller that will send funds to the keys. Two keepers have given the same answer.
 func (c *Client) Identify(ctx context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
-	return confirmGist(ctx, c, (*Client).GetAccounts, r, func(answer *pb.GetAccountsResponse) string {
-		return gistOf(answer.GetAccounts(), func(*pb.Account) uint64 { return 0 })
-	})
+	return c.Wary().GetAccounts(ctx, r)
 }
 
 // ConfirmAccount is GetAccount for a caller that judges an order by the account. Two keepers have given the same one.
 func (c *Client) ConfirmAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
-	return confirmGist(ctx, c, (*Client).GetAccount, r, func(answer *pb.GetAccountResponse) string { return answer.GetAccount().String() })
+	return c.Wary().GetAccount(ctx, r)
 }
 
-// agreedAccounts returns a list in which two keepers have given the same payees and amounts.
-func (c *Client) agreedAccounts(ctx context.Context, which *pb.ListAccountsRequest, amount func(*pb.Account) uint64) (*pb.ListAccountsResponse, error) {
-	return confirmGist(ctx, c, (*Client).listAccountsOfOneEpoch, which, func(answer *pb.ListAccountsResponse) string {
-		return fmt.Sprint(answer.GetPayoutDelayMs(), answer.GetBooks().GetTotals(), gistOf(answer.GetAccounts(), amount))
-	})
-}
-
-// AccountsWithoutAddress returns the hosts and owners that would be paid if they had an address in force. Two keepers agree on who they are.
+// AccountsWithoutAddress returns the hosts and owners that would be paid if they had an address in force. Two keepers have given the same.
 func (c *Client) AccountsWithoutAddress(ctx context.Context) ([]*pb.Account, error) {
-	waiting := func(all *pb.ListAccountsResponse) []*pb.Account {
-		return slices.DeleteFunc(slices.Clone(all.GetAccounts()), func(a *pb.Account) bool {
-			return a.GetPayee().GetAddress() != "" || len(a.GetOwner()) > 0 || protocol.Owed(a) == 0
-		})
-	}
-	all, err := confirmGist(ctx, c, (*Client).listAccountsOfOneEpoch, &pb.ListAccountsRequest{All: true}, func(all *pb.ListAccountsResponse) string {
-		return gistOf(waiting(all), func(a *pb.Account) uint64 { return a.GetPayee().GetWithdrawal() })
-	})
-	return waiting(all), err
-}
-
-// gistOf hashes who the accounts are, with an amount for each.
-func gistOf(accounts []*pb.Account, amount func(*pb.Account) uint64) string {
-	var gist []byte
-	for _, a := range accounts {
-		encrypted := a.GetPayee().GetEncrypted()
-		gist = canon.New("payee").Bytes(gist).Bytes(a.GetKey()).Text(a.GetName()).Bytes(a.GetOwner()).Uint(amount(a)).
-			Text(a.GetPayee().GetAddress()).Uint(encrypted.GetKeyNumber()).Bytes(encrypted.GetForPayer()).Sum()
-	}
-	return string(gist)
+	all, err := c.Accounts(ctx, &pb.ListAccountsRequest{All: true})
+	return slices.DeleteFunc(all, func(a *pb.Account) bool {
+		return a.GetPayee().GetAddress() != "" || len(a.GetOwner()) > 0 || protocol.Owed(a) == 0
+	}), err
 }

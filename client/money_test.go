@@ -24,6 +24,9 @@ type books struct {
 }
 
 func (m *mock) PostOrder(_ context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+	if answer, is := scripted[*pb.PostOrderResponse](m, nil); is {
+		return answer, nil
+	}
 	if r.GetRecall() != nil { // as from a keeper of version 6
 		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_MALFORMED})
 	}
@@ -57,6 +60,9 @@ func (m *mock) GetAccounts(_ context.Context, r *pb.GetAccountsRequest) (*pb.Get
 }
 
 func (m *mock) GetAccount(_ context.Context, r *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
+	if m.books.unserved {
+		return nil, refuse(&pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE})
+	}
 	if answer, is := scripted[*pb.GetAccountResponse](m, r.GetAsOf()); is {
 		return answer, nil
 	}

@@ -16,35 +16,6 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// Watch waits for the open epoch to change. The client follows any roster or list of relays in the answer.
-func (c *Client) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	c.cluster.watchedAt.Store(new(time.Now()))
-	if len(r.GetHost()) > 0 {
-		c.cluster.confirmation.forHost.Store(true)
-	}
-	return call(ctx, c, r, r.GetWaitMs(), func(ctx context.Context, e *endpoint) (*pb.WatchResponse, error) {
-		request := proto.CloneOf(r)
-		request.WaitMs = attemptOf(ctx).wait.Milliseconds()
-		request.KnownGeneration = min(r.GetKnownGeneration(), c.cluster.knownGeneration())
-		request.KnownRelays = c.Relays().GetGeneration()
-		response, err := e.unary().Watch(ctx, request)
-		if err == nil && !e.passesOn() {
-			c.signed.noteTime(response.GetNow(), attemptOf(ctx).start)
-		}
-		c.cluster.followAll(&pb.Followed{Roster: response.GetRoster(), Relays: response.GetRelays()})
-		if err == nil {
-			c.noteNews(response.GetEpoch(), response.GetHosts())
-		}
-		return response, err
-	})
-}
-
-// noteNews has later calls go by an epoch's deadlines, and by the size of its crowd.
-func (c *Client) noteNews(e *pb.Epoch, hosts uint32) {
-	c.signed.noteEpoch(e, hosts)
-	c.cluster.seeker.hosts.Store(int64(c.signed.hosts()))
-}
-
 // PostClaim makes or raises a claim. If the answer has an acknowledgement, that has been checked, here as in PostOpening and PostBallot.
 func (c *Client) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.PostClaimResponse, error) {
 	return call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.PostClaimResponse, error) {

@@ -36,6 +36,11 @@ func (c *Client) GetSettings(ctx context.Context, r *pb.GetSettingsRequest) (*pb
 	return call(ctx, c, r, 0, c.settingsSender(r))
 }
 
+// ConfirmSettings is GetSettings with an empty request.
+func (c *Client) ConfirmSettings(ctx context.Context) (*pb.GetSettingsResponse, error) {
+	return c.GetSettings(ctx, new(pb.GetSettingsRequest))
+}
+
 func (c *Client) settingsSender(r *pb.GetSettingsRequest) func(context.Context, *endpoint) (*pb.GetSettingsResponse, error) {
 	return func(ctx context.Context, e *endpoint) (*pb.GetSettingsResponse, error) {
 		response, err := e.operator().GetSettings(ctx, dated(ctx, r))

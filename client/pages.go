@@ -82,26 +82,12 @@ func (c *Client) Bans(ctx context.Context) ([]*pb.Account, error) {
 }
 
 // AllAccounts is Accounts with the owner, if the request names one.
-// A list of earnings or addresses has keys, names, owners, addresses and payable amounts on which two keepers agree. So has one of all accounts, with their totals.
-func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
-	if which.GetWithEarnings() { // guard: agreed-earnings
-		return c.agreedAccounts(ctx, which, protocol.Payable)
+// Two keepers have given each page alike. For a list of earnings, of addresses or of all accounts, one's word never does.
+// It starts again if an epoch is settled meanwhile.
+func (c *Client) AllAccounts(ctx context.Context, which *pb.ListAccountsRequest) (all *pb.ListAccountsResponse, err error) {
+	if which.GetWithEarnings() || which.GetWithAddress() || which.GetAll() { // guard: agreed-earnings
+		c = c.Wary()
 	}
-	if which.GetWithAddress() {
-		return c.agreedAccounts(ctx, which, protocol.Due)
-	}
-	if which.GetAll() {
-		return c.agreedAccounts(ctx, which, protocol.Total)
-	}
-	var n need[*pb.ListAccountsResponse]
-	if !c.wary {
-		n.alone = ifReachable[*pb.ListAccountsResponse](c)
-	}
-	return confirm(ctx, c, asking((*Client).listAccountsOfOneEpoch, which), n)
-}
-
-// listAccountsOfOneEpoch starts again if an epoch is settled meanwhile.
-func (c *Client) listAccountsOfOneEpoch(ctx context.Context, which *pb.ListAccountsRequest) (all *pb.ListAccountsResponse, err error) {
 	for range listingTries {
 		if all, err = c.listAccounts(ctx, which); pb.ReasonOf(err) != pb.Reason_REASON_TOO_LATE {
 			break
@@ -116,11 +102,11 @@ func (c *Client) listAccounts(ctx context.Context, which *pb.ListAccountsRequest
 		r := &pb.ListAccountsRequest{PageSize: pageSize}
 		proto.Merge(r, which)
 		r.PageToken = token
-		if token == "" {
-			r = dated(ctx, r) // the token names the entry for the rest
-		}
 		page, err := call(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.ListAccountsResponse, error) {
-			return e.operator().ListAccounts(ctx, r)
+			if token != "" { // it names the entry
+				return e.operator().ListAccounts(ctx, r)
+			}
+			return e.operator().ListAccounts(ctx, dated(ctx, r))
 		})
 		all.Owner, all.Books = page.GetOwner(), cmp.Or(all.GetBooks(), page.GetBooks())
 		all.PayoutDelayMs, all.AsOf = page.GetPayoutDelayMs(), cmp.Or(all.GetAsOf(), page.GetAsOf())
@@ -133,7 +119,7 @@ func (c *Client) listAccounts(ctx context.Context, which *pb.ListAccountsRequest
 		all.Accounts = append(all.Accounts, account)
 	}
 	if which.GetAll() && !addsUp(all) {
-		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "its accounts do not add up to its books; it may run a release that cannot list them all")
+		return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the keepers' accounts do not add up to their books; they may run a release that cannot list them all")
 	}
 	return all, nil
 }

@@ -401,7 +401,7 @@ func TestAHostWhoseSecondAnswerIsSlowDoesNotAskAllKeepers(t *testing.T) {
 			m.answer.Store(&answer)
 		}
 		session := &HostSession{Client: c, news: c.subscribe()}
-		must[*pb.WatchResponse](t)(session.confirmWatch(t.Context(), new(pb.WatchRequest), anyGist))
+		must[*pb.WatchResponse](t)(session.lookAtAll(t.Context(), new(pb.WatchRequest)))
 		if questions.Load() != secondOpinion {
 			t.Errorf("it sent %d questions", questions.Load())
 		}

@@ -96,11 +96,10 @@ func (a *attempt) send(ctx context.Context, question *pb.Question, response prot
 	if err := envelope.Check(c.networkID, a.client.Keepers(), question, reply); err != nil {
 		return a.rejectServer(err)
 	}
-	now := a.client.signed.noteTime(reply.GetAttestation().GetNow(), start)
 	err = envelope.Read(reply.GetAnswer(), reply.GetAttestation(), response)
 	a.signer = reply.GetAttestation().GetKeeper()
 	if watched, isWatch := response.(*pb.WatchResponse); isWatch && err == nil {
-		a.checkNewsDelay(watched, now, time.Since(start))
+		a.checkNewsDelay(watched, a.client.signed.timeBy(watched.GetNow(), start), time.Since(start))
 	}
 	return err
 }
@@ -141,7 +140,6 @@ func (a *attempt) checkNewsDelay(watched *pb.WatchResponse, now int64, took time
 		newsAt = min(newsAt, begun)
 	}
 	watched.Now = now
-	a.client.signed.noteEpoch(e, watched.GetHosts())
 	patience, route := a.client.signed.patience(), a.client.route
 	if time.Duration(now-newsAt)*time.Millisecond <= patience {
 		return

@@ -44,5 +44,5 @@ func (s *HostSession) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (an
 
 // briefsFromAny takes any keeper's answer, and two keepers' refusal.
 func (s *HostSession) briefsFromAny(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {
-	return confirm(ctx, s.Client, asking((*Client).GetBriefs, r), need[*pb.GetBriefsResponse]{proven: isAny[*pb.GetBriefsResponse], held: heldFor(r.GetWaitMs())})
+	return confirmUnless(ctx, s.Client, asking((*Client).GetBriefs, r), need{held: heldFor(r.GetWaitMs())}, anyAnswer[*pb.GetBriefsResponse]())
 }

@@ -2,13 +2,14 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/shallow"
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/agree"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -73,9 +74,7 @@ func (s *HostSession) poll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 	r.Host = s.host
 	start := time.Now()
 	if !s.unconfirmed.Load() {
-		told, err := confirm(ctx, s.Client, asking((*Client).Watch, r), need[*pb.WatchResponse]{
-			proven: isAny[*pb.WatchResponse], held: heldFor(r.GetWaitMs()), twoAtOnce: true,
-		})
+		told, err := confirmUnless(ctx, s.Client, s.watching(r), need{held: heldFor(r.GetWaitMs()), twoAtOnce: true}, anyAnswer[*pb.WatchResponse]())
 		if err != nil {
 			return nil, err
 		}
@@ -130,13 +129,11 @@ func (s *HostSession) look(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 		r = proto.CloneOf(r)
 		r.AfterRevision, r.WaitMs = revision-1, catchUpWait.Milliseconds()
 	}
-	agreed, err := s.confirmWatch(ctx, r, func(a *pb.WatchResponse) string {
-		standing, _ := splitMoving(&pb.WatchResponse{Standing: a.GetStanding()})
-		return fmt.Sprint(standing, a.GetStanding().GetPace(), stageOf(a.GetEpoch()))
-	})
+	confirmed, err := s.confirmWatch(ctx, r, standingIn)
 	if err != nil {
 		return nil, err
 	}
+	agreed := confirmed.Answer()
 	fits := func(b Bulletin) bool { return stageOf(b.News.GetEpoch()) == stageOf(agreed.GetEpoch()) }
 	b, alive := s.news.await(ctx, catchUpWait, fits)
 	if !alive || !fits(b) {
@@ -147,6 +144,22 @@ func (s *HostSession) look(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 	answer := s.asWatched(b)
 	answer.Standing = agreed.GetStanding()
 	return answer, nil
+}
+
+// standingIn returns an answer's standing, and what tells its stage.
+func standingIn(a *pb.WatchResponse) *pb.WatchResponse {
+	of := &pb.Epoch{Number: a.GetEpoch().GetNumber(), Attempt: a.GetEpoch().GetAttempt()}
+	if a.GetEpoch().GetSeal() != nil {
+		of.Seal = new(pb.Seal)
+	}
+	return &pb.WatchResponse{Standing: a.GetStanding(), Epoch: of}
+}
+
+// withoutLists returns an answer without the roster and the relays, which the client has followed if they are signed.
+func withoutLists(a *pb.WatchResponse) *pb.WatchResponse {
+	a = shallow.Copy(a)
+	a.Roster, a.Relays = nil, nil
+	return a
 }
 
 // stage is the part of an epoch that a standing is of.
@@ -160,10 +173,13 @@ func stageOf(e *pb.Epoch) stage { return stage{e.GetNumber(), e.GetAttempt(), e.
 
 // lookAtAll has two keepers give the whole answer.
 func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	agreed, err := s.confirmWatch(ctx, r, nil)
+	askedAt := time.Now()
+	confirmed, err := s.confirmWatch(ctx, r, withoutLists)
 	if err != nil {
 		return nil, err
 	}
+	s.noteWatched(confirmed, askedAt)
+	agreed := confirmed.Answer()
 	s.knownAt.Store(new(time.Now()))
 	s.known.Store(agreed)
 	s.unconfirmed.Store(false)
@@ -172,10 +188,9 @@ func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.Wa
 	return agreed, nil
 }
 
-func (s *HostSession) confirmWatch(ctx context.Context, r *pb.WatchRequest, gist func(*pb.WatchResponse) string) (*pb.WatchResponse, error) { // guard: second-look
-	return confirm(ctx, s.Client, asking((*Client).Watch, r), need[*pb.WatchResponse]{
-		gist: gist, alone: amongFew[*pb.WatchResponse](s.Client), held: heldFor(r.GetWaitMs()), twoAtOnce: true,
-	})
+// confirmWatch returns a part of the answer to Watch. A faulty keeper can stall the record and so be the only one to answer, so one's word never does.
+func (s *HostSession) confirmWatch(ctx context.Context, r *pb.WatchRequest, part func(*pb.WatchResponse) *pb.WatchResponse) (agree.Confirmed[*pb.WatchResponse], error) {
+	return confirm(ctx, s.Client, keeping(s.watching(r), part), need{held: heldFor(r.GetWaitMs()), twoAtOnce: true}) // guard: second-look
 }
 
 // asWatched returns a bulletin in the form of an answer to Watch.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/support/wake"
+	"kestrelgrid.example/assay/internal/wire/agree"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -21,7 +22,7 @@ const patienceParts = 8
 // overdueLeft is the time that an overdue post is given, since an outage may have moved its deadline.
 const overdueLeft = time.Minute
 
-// signedState is the record time and the epoch that keepers last gave one client. It says how late a server is.
+// signedState is the record time and the epoch that two keepers last gave one client. It says how late a server is.
 type signedState struct {
 	// lastReading is how long the last reading of the clocks took, in nanoseconds.
 	lastReading atomic.Int64
@@ -40,20 +41,29 @@ type signedState struct {
 	briefs briefSources
 }
 
-// noteTime takes a reading of record time that was made after askedAt, and returns the time now.
+// timeBy returns the time now, by a reading of record time that was made after askedAt.
 // The reading bounds that from both sides, and within those bounds earlier readings decide.
-func (s *signedState) noteTime(readingMs int64, askedAt time.Time) int64 {
+func (s *signedState) timeBy(readingMs int64, askedAt time.Time) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, estimate := time.Now(), readingMs
-	if !s.readAt.IsZero() {
-		estimate = s.recordMs + now.Sub(s.readAt).Milliseconds()
+	if s.readAt.IsZero() {
+		return readingMs
 	}
-	s.recordMs, s.readAt = min(max(estimate, readingMs), readingMs+now.Sub(askedAt).Milliseconds()), now
-	return s.recordMs
+	estimate := s.recordMs + time.Since(s.readAt).Milliseconds()
+	return min(max(estimate, readingMs), readingMs+time.Since(askedAt).Milliseconds())
 }
 
-func (s *signedState) noteEpoch(e *pb.Epoch, hosts uint32) {
+// noteTime is timeBy for a reading that is more than one keeper's word, and keeps its result.
+func (s *signedState) noteTime(readingMs int64, askedAt time.Time) int64 {
+	now := s.timeBy(readingMs, askedAt)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.recordMs, s.readAt = now, time.Now()
+	return now
+}
+
+func (s *signedState) noteNews(news agree.Confirmed[*pb.News]) {
+	e, hosts := news.Answer().GetEpoch(), news.Answer().GetHosts()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e.GetRevision() >= s.epoch.GetRevision() || time.Since(s.seenAt) > currentFor {

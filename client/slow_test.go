@@ -10,7 +10,7 @@ import (
 
 // settle makes a client's first call, and waits until its check of the roster has left no other connection.
 func settle(t *testing.T, c *Client) {
-	must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest)))
+	must[*pb.WatchResponse](t)(c.watching(new(pb.WatchRequest))(t.Context(), c))
 	time.Sleep(2 * silenceLimit)
 }
 

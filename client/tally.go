@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/wire/agree"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -26,8 +27,9 @@ const (
 )
 
 // tally is one call of confirm that goes on to further keepers.
-type tally[T any] struct {
-	need[T]
+type tally[T proto.Message] struct {
+	need
+	waiver[T]
 	client *Client
 	ask    question[T]
 
@@ -44,12 +46,14 @@ type tally[T any] struct {
 	timer          <-chan time.Time
 	slack          time.Duration
 	isLate, isOver bool
+	// allHeard is set once each keeper has spoken, or has failed when it was asked by name.
+	allHeard bool
 	// failure is that of the call which any keeper could have answered.
 	failure error
-	// aligning has the pairs whose alignment is under way, and aligned those that gave the same answer.
+	// aligning has the pairs whose alignment is under way, and aligned the words of those that have read the same entry.
 	aligning   map[pair]bool
 	alignments chan alignment[T]
-	aligned    []alignment[T]
+	aligned    [][]*agree.Word[T]
 }
 
 // decide goes on from the first opinion, if there is one.
@@ -88,12 +92,15 @@ func (t *tally[T]) conclude(ctx context.Context, news opinion[T], listed []*pb.K
 		return news, true
 	}
 	agreed, found, firm := t.outcome(listed)
-	if found && (firm || t.isOver || t.hasNoThird(listed)) {
+	hadHeardAll := t.allHeard
+	t.allHeard = !slices.ContainsFunc(listed, func(k *pb.Keeper) bool { return len(t.heard[k.GetId()]) == 0 })
+	hasNoThird := t.allHeard && len(t.speakers()) <= secondOpinion
+	if found && (firm || t.isOver || hasNoThird) {
 		return agreed, true
 	}
 	t.align(ctx, news)
-	// If the keepers that were asked in turn have all failed, no other is up.
-	if t.isOver || t.isIdle() && (t.named != nil || !news.counts()) {
+	// This is the one place that takes a lone word. Keepers that were asked in turn say nothing of those that were not.
+	if t.named != nil && (t.isOver || t.isIdle() || t.allHeard && !hadHeardAll) { // guard: all-by-name
 		if only, taken := t.loneWord(ctx); taken {
 			return only, true
 		}
@@ -107,6 +114,33 @@ func (t *tally[T]) conclude(ctx context.Context, news opinion[T], listed []*pb.K
 		return agreed, true
 	}
 	return opinion[T]{err: t.client.explainWitnesses(t.tooFew(len(listed)))}, true
+}
+
+// outcome returns what enough of some keepers have said alike. It is firm unless its moving numbers lag.
+func (t *tally[T]) outcome(keepers []*pb.Keeper) (_ opinion[T], found, firm bool) {
+	for _, pair := range t.aligned {
+		if agreed, found, _ := agree.Among(pair, keepers, secondOpinion); found {
+			return sharedAs(agreed), true, true
+		}
+	}
+	var words []*agree.Word[T]
+	for _, k := range keepers {
+		for _, o := range t.heard[k.GetId()] {
+			if o.counts() {
+				words = append(words, o.word)
+			}
+		}
+	}
+	agreed, found, firm := agree.Among(words, keepers, t.needed(len(keepers)))
+	return sharedAs(agreed), found, firm
+}
+
+// needed returns how many of a roster's keepers must give an answer.
+func (t *tally[T]) needed(keepers int) int {
+	if t.keepers == nil {
+		return min(secondOpinion, keepers)
+	}
+	return min(t.keepers(keepers), keepers)
 }
 
 // askMore turns to the next keeper, to all, or to a carrier, as each becomes due.
@@ -154,14 +188,9 @@ func (t *tally[T]) hear(ctx context.Context, way *Client) opinion[T] {
 		keeper = cmp.Or(way.named, way.only)
 	}
 	o := opinion[T]{keeper: keeper, way: way, err: err, took: time.Since(start), last: true}
-	o.answer, o.date = undated(answer)
-	switch {
-	case err != nil:
-		o.gist = pb.ReasonOf(err).String()
-	case t.gist != nil:
-		o.gist = t.gist(o.answer)
-	case t.proven == nil:
-		o.gist, o.moving = splitMoving(any(o.answer).(proto.Message))
+	o.answer, o.date = agree.Undated(answer)
+	if o.counts() {
+		o.word = agree.Said(keeper, answer, err)
 	}
 	return o
 }
@@ -296,18 +325,18 @@ func (t *tally[T]) loneWord(ctx context.Context) (only opinion[T], taken bool) {
 // tooFew says what each keeper has said.
 func (t *tally[T]) tooFew(keepers int) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d keepers must give the same answer", t.needed(keepers, nil))
-	var gists []string
+	fmt.Fprintf(&text, "%d keepers must give the same answer", t.needed(keepers))
+	var digests []string
 	for _, keeper := range slices.Sorted(maps.Keys(t.heard)) {
 		o := t.heard[keeper][0]
 		if o.err != nil {
 			fmt.Fprintf(&text, "\nkeeper %d: %v", keeper, o.err)
 			continue
 		}
-		if !slices.Contains(gists, o.gist) {
-			gists = append(gists, o.gist)
+		if !slices.Contains(digests, o.word.Digest()) {
+			digests = append(digests, o.word.Digest())
 		}
-		fmt.Fprintf(&text, "\nkeeper %d gives answer %d", keeper, slices.Index(gists, o.gist)+1)
+		fmt.Fprintf(&text, "\nkeeper %d gives answer %d", keeper, slices.Index(digests, o.word.Digest())+1)
 	}
 	return &pb.Refusal{Reason: pb.Reason_REASON_UNAVAILABLE, Message: text.String()}
 }

@@ -15,10 +15,8 @@ type trustLevel int
 const (
 	// Two keepers must give the same answer. That also holds for a call that the table lacks.
 	twoKeepers trustLevel = iota
-	// The caller confirms the whole of which it is a part: an order, a list in pages, or a [HostSession]'s calls.
+	// The caller confirms the whole of which it is a part: an order, or a [HostSession]'s calls.
 	byItsCaller
-	// It is two keepers' word for a [Client.Wary] client, which is what signs or stores anything. Any other only shows it, and takes one's.
-	twoKeepersIfWary
 	// Two keepers must give the same answer, unless only one can be reached.
 	twoIfReachable
 	// The same, but a [Client.Wary] client insists on two.
@@ -36,16 +34,15 @@ var trustLevels = map[string]trustLevel{
 	"PostInstruction": twoKeepers,
 	"PostEnrolment":   twoKeepers,
 
-	"PostOrder":    byItsCaller,
-	"ListAccounts": byItsCaller,
+	"PostOrder": byItsCaller,
 
-	"Watch": twoKeepersIfWary,
-
-	"GetEpoch":    twoIfReachableOrWary,
-	"GetAccount":  twoIfReachableOrWary,
-	"GetAccounts": twoIfReachableOrWary,
-	"GetHost":     twoIfReachableOrWary,
-	"SumLines":    twoIfReachableOrWary,
+	"Watch":        twoIfReachableOrWary,
+	"ListAccounts": twoIfReachableOrWary,
+	"GetEpoch":     twoIfReachableOrWary,
+	"GetAccount":   twoIfReachableOrWary,
+	"GetAccounts":  twoIfReachableOrWary,
+	"GetHost":      twoIfReachableOrWary,
+	"SumLines":     twoIfReachableOrWary,
 
 	"GetVerdict":    twoIfReachable,
 	"GetCommittee":  twoIfReachable,
@@ -123,14 +120,17 @@ func call[R proto.Message](ctx context.Context, c *Client, request proto.Message
 	if trustLevels[name] == byItsCaller || ctx.Value(confirming{}) != nil {
 		return ask(ctx, c)
 	}
-	n := need[R]{isPost: strings.HasPrefix(name, "Post"), held: heldFor(waitMs)}
-	switch level := trustLevels[name]; {
-	case level == proven:
-		n.proven = isAny
-	case level == oneKeeper, level == twoKeepersIfWary && !c.wary:
-		n.proven, n.alone = isAny, ifReachable[R](c)
-	case level == twoIfReachable, level == twoIfReachableOrWary && !c.wary:
-		n.alone = ifReachable[R](c)
+	return confirmUnless(ctx, c, ask, need{isPost: strings.HasPrefix(name, "Post"), held: heldFor(waitMs)}, waiverOf[R](c, name))
+}
+
+// waiverOf returns when the table lets one keeper's word do for a call.
+func waiverOf[R proto.Message](c *Client, call string) (w waiver[R]) {
+	level := trustLevels[call]
+	if level == proven || level == oneKeeper {
+		w = anyAnswer[R]()
 	}
-	return confirm(ctx, c, ask, n)
+	if level == oneKeeper || level == twoIfReachable || level == twoIfReachableOrWary && !c.wary {
+		w.alone = ifReachable[R](c)
+	}
+	return w
 }

@@ -15,7 +15,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
-	"kestrelgrid.example/assay/internal/wire/wiretest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -37,14 +36,6 @@ func TestTheTableSaysWhoseWordEachCallTakes(t *testing.T) {
 	for call := range trustLevels {
 		if !slices.Contains(calls, call) {
 			t.Errorf("the schema lacks %s", call)
-		}
-	}
-}
-
-func TestOnlyNumbersOfTheSchemaCountAsMoving(t *testing.T) {
-	for name := range moving {
-		if _, err := protoregistry.GlobalFiles.FindDescriptorByName(name); err != nil {
-			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
@@ -74,50 +65,6 @@ func (m *mock) GetHost(ctx context.Context, r *pb.GetHostRequest) (*pb.GetHostRe
 		return answer, nil
 	}
 	return m.UnimplementedRecordServiceHandler.GetHost(ctx, r)
-}
-
-// withstandsEveryLie has the quickest keeper falsify each field of a look-up's answer in turn.
-func withstandsEveryLie[Q any, R proto.Message](truth R, lookUp func(*Client, context.Context, *Q) (R, error)) func(*testing.T) {
-	lies := wiretest.Lies(truth)
-	for _, lie := range lies {
-		if strings.HasSuffix(lie.Name, "altered") {
-			lie.Tell(truth) // so that each field has a value to hide
-		}
-	}
-	want, _ := undated(truth)
-	test := func(t *testing.T, truth R) {
-		c, liar, sound := liarFirst(t)
-		for _, m := range sound {
-			m.says(truth)
-		}
-		for _, lie := range lies {
-			told := proto.CloneOf(truth)
-			lie.Tell(told)
-			liar.says(told)
-			for _, asker := range []*Client{c, c.Wary()} {
-				if !asker.wary && trustLevels[callOf(any(new(Q)).(proto.Message))] == twoKeepersIfWary {
-					continue
-				}
-				if got, err := lookUp(asker, t.Context(), new(Q)); err != nil || !proto.Equal(got, want) {
-					t.Errorf("%T: %s, and the client has %v (%v)", truth, lie.Name, got, err)
-				}
-			}
-		}
-	}
-	return func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) { test(t, truth) })
-		synctest.Test(t, func(t *testing.T) { test(t, want) }) // keepers of version 5 give no date
-	}
-}
-
-func TestOneFaultyKeeperFalsifiesNoFieldOfALookUp(t *testing.T) {
-	testmode.Full(t)
-	t.Run("GetSettings", withstandsEveryLie(new(pb.GetSettingsResponse), (*Client).GetSettings))
-	t.Run("Watch", withstandsEveryLie(new(pb.WatchResponse), (*Client).Watch))
-	t.Run("GetEpoch", withstandsEveryLie(new(pb.GetEpochResponse), (*Client).GetEpoch))
-	t.Run("GetAccount", withstandsEveryLie(new(pb.GetAccountResponse), (*Client).GetAccount))
-	t.Run("GetAccounts", withstandsEveryLie(new(pb.GetAccountsResponse), (*Client).GetAccounts))
-	t.Run("GetHost", withstandsEveryLie(new(pb.GetHostResponse), (*Client).GetHost))
 }
 
 func TestSoundKeepersThatAreUnequallyFarAgree(t *testing.T) {

@@ -100,6 +100,7 @@ func (c *claimant) run(working context.Context) {
 	if c.posting != nil {
 		c.finish(<-c.posting)
 	}
+	c.unsure.drop() // the seal shows what counted
 	c.work.endsAt = time.Time{}
 	c.open()
 	if c.host.life.Err() != nil && !c.opened.Load() {
@@ -146,6 +147,9 @@ func (c *claimant) goal(v *view) uint64 {
 // advance takes the work phase one step on: it posts, works or waits. Work goes
 // on past the published time, until the seal is seen, as an outage may move it.
 func (c *claimant) advance(ctx context.Context, v *view) {
+	if len(c.unsure.settled) > 0 {
+		c.settle(<-c.unsure.settled)
+	}
 	c.resumeClaim(v)
 	c.noteLostClaim(v)
 	c.noteScore(v)
@@ -206,6 +210,8 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 	select {
 	case p := <-c.posting:
 		c.finish(p)
+	case p := <-c.unsure.settled:
+		c.settle(p)
 	case saved := <-c.restoring:
 		c.adopt(saved)
 		c.save()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -37,6 +38,9 @@ type posts struct {
 	sawRecord bool
 	// shared is set once the record has shown a post by the key that this process did not send.
 	shared bool
+	// known is the highest score that two keepers have taken or shown. A higher one is unsure's.
+	known  uint64
+	unsure openClaim
 }
 
 // post is one try at putting a score on the record.
@@ -49,6 +53,8 @@ type post struct {
 	// reaching is the part of sending until a keeper had it.
 	building, sending, reaching time.Duration
 	error                       error
+	// open is set if only one keeper has taken it.
+	open client.OpenPost
 }
 
 func (c *claimant) postPlan(v *view) postPlan {
@@ -182,15 +188,20 @@ func (c *claimant) sendFunded(ctx context.Context, p *post, root []byte) {
 	for try := range tries {
 		wake.Sleep(ctx, time.Duration(try)*firstPause, nil)
 		p.error = c.send(ctx, p, root)
-		if pb.ReasonOf(p.error) != pb.Reason_REASON_UNFUNDED {
-			return
-		}
-		_ = c.host.look(ctx) // if it fails, the next refusal repeats it
-		p.funds = funds(c.host.view.Load().standing.GetAccount())
-		if protocol.Affordable(c.params(), p.funds) < p.score {
+		if !c.fundsAreBack(ctx, p) {
 			return
 		}
 	}
+}
+
+// fundsAreBack looks up the funds of a post that was refused for lack of them, and reports whether they cover it.
+func (c *claimant) fundsAreBack(ctx context.Context, p *post) bool {
+	if pb.ReasonOf(p.error) != pb.Reason_REASON_UNFUNDED {
+		return false
+	}
+	_ = c.host.look(ctx) // if it fails, the next refusal repeats it
+	p.funds = funds(c.host.view.Load().standing.GetAccount())
+	return protocol.Affordable(c.params(), p.funds) >= p.score
 }
 
 func (c *claimant) signedClaim(score uint64, root []byte) *pb.Claim {
@@ -205,7 +216,7 @@ func (c *claimant) send(ctx context.Context, p *post, root []byte) error {
 	clock := c.host.view.Load().clock
 	sentAt := clock.now()
 	return c.retry(ctx, "post the claim", func() error {
-		response, err := c.host.config.API.PostClaim(ctx, request)
+		response, err := c.host.config.API.PostClaim(client.WithOpenPost(ctx, &p.open), request)
 		p.reaching = millis(cmp.Or(response.GetReceivedAt(), clock.now()) - sentAt)
 		return err
 	})
@@ -213,14 +224,21 @@ func (c *claimant) send(ctx context.Context, p *post, root []byte) error {
 
 func (c *claimant) finish(p post) {
 	c.posting, c.last = nil, p
+	if p.error != nil {
+		c.explainFailure(p)
+		return
+	}
+	c.times.note(p.reaching, p.sending, p.early)
+	// The post may have waited out an outage, and is paced by when it was logged.
+	c.acceptedPace = paceNow(c.host.view.Load(), p.score)
+	c.score.Store(max(c.score.Load(), p.score))
+	c.scoredAt = time.Now()
+	c.log.Info("claimed", "score", p.score)
+	c.keepOpen(p)
+}
+
+func (c *claimant) explainFailure(p post) {
 	switch reason := pb.ReasonOf(p.error); {
-	case p.error == nil:
-		c.times.note(p.reaching, p.sending, p.early)
-		// The post may have waited out an outage, and is paced by when it was logged.
-		c.acceptedPace = paceNow(c.host.view.Load(), p.score)
-		c.score.Store(max(c.score.Load(), p.score))
-		c.scoredAt = time.Now()
-		c.log.Info("claimed", "score", p.score)
 	case errors.Is(p.error, errOtherOutputs):
 		c.reportOtherOutputs()
 	case reason == pb.Reason_REASON_CONFLICT && p.score <= c.noted.score: // its own note has overtaken it
@@ -247,12 +265,13 @@ func (c *claimant) noteLostClaim(v *view) {
 		return
 	}
 	c.log.Info("the record no longer has the claim, so it is made again", "score", c.score.Swap(0))
-	c.last, c.postedAt, c.acceptedPace = post{}, 0, 0
+	c.last, c.postedAt, c.acceptedPace, c.known = post{}, 0, 0, 0
 }
 
 // noteScore takes in the score that the record shows.
 func (c *claimant) noteScore(v *view) {
 	score := v.standing.GetScore()
+	c.known = max(c.known, score)
 	if score > c.sent {
 		c.sent = score
 		c.noteForeignClaim("the record holds a higher claim than this process has sent")

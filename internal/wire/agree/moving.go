@@ -1,4 +1,4 @@
-package client
+package agree
 
 import (
 	"crypto/sha256"

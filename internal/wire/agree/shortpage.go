@@ -1,4 +1,4 @@
-package client
+package agree
 
 import (
 	"fmt"
@@ -50,8 +50,8 @@ func placeOf(token string) uint64 {
 	return uint64(epoch)*placesAnEpoch + uint64(index)
 }
 
-// advances reports whether a page of orders ends after the place at which it was to begin.
-func advances(r *pb.ListOrdersRequest, page *pb.ListOrdersResponse) bool {
+// Advances reports whether a page of orders ends after the place at which it was to begin.
+func Advances(r *pb.ListOrdersRequest, page *pb.ListOrdersResponse) bool {
 	from := placeOf(r.GetPageToken())
 	end := placeOf(page.GetNextPageToken())
 	return end > max(r.GetFirstEpoch(), 1)*placesAnEpoch && (r.GetPageToken() == "" || end > from)
