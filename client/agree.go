@@ -40,6 +40,8 @@ type need struct {
 	held time.Duration
 	// twoAtOnce has the second keeper asked beside the first, which saves a round trip.
 	twoAtOnce bool
+	// witnessed is set if the question can have the keeper that it is put to fetch a second one's signed answer.
+	witnessed bool
 }
 
 // waiver says when one keeper's word will do. With the zero value it never does.

@@ -35,5 +35,17 @@ func (t *tally[T]) askThroughCarrier(ctx context.Context, keepers []*pb.Keeper) 
 	}
 }
 
+// askForWitnesses has each keeper that has spoken fetch another's answer. That one need only follow the log, and need not serve.
+func (t *tally[T]) askForWitnesses(ctx context.Context, keepers []*pb.Keeper) {
+	for _, k := range keepers {
+		if t.witnessed && t.hasSpoken(k) && !t.fetching[k.GetId()] {
+			t.fetching[k.GetId()] = true
+			fetcher := t.client.Via(k.GetId())
+			fetcher.fetchesWitness = true
+			t.keepAsking(ctx, func() *Client { return fetcher })
+		}
+	}
+}
+
 // isCarried reports whether one keeper is to carry the client's questions to another.
-func (c *Client) isCarried() bool { return c.pinned != nil && c.pinned.carrier }
+func (c *Client) isCarried() bool { return c.fetchesWitness || c.pinned != nil && c.pinned.carrier }

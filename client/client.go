@@ -81,6 +81,8 @@ type Client struct {
 	byFile bool
 	// pinned, if set, is that one keeper's endpoint.
 	pinned *endpoint
+	// fetchesWitness is set if that one keeper is to bring another's answer to Watch.
+	fetchesWitness bool
 	// wary is set by Wary, and fileOnly by OfTheFile.
 	wary, fileOnly bool
 }

@@ -248,3 +248,22 @@ func TestAHostTakesNoLoneStandingHoweverFewKeepersItKnows(t *testing.T) {
 		})
 	}
 }
+
+func TestAFrozenKeeperHoldsNoNewsUpForTheWholeWait(t *testing.T) {
+	for keepers := 2; keepers <= 7; keepers++ {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Hour) })
+			network, mocks := startMocks(t, keepers)
+			c, preferred := newClient(t, network, mocks, Options{})
+			settle(t, c)
+			preferred[1].paused.Store(true)
+			start, limit := time.Now(), time.Second
+			if keepers == 2 {
+				limit += loneWait + catchUpWait
+			}
+			if _, err := c.Watch(t.Context(), &pb.WatchRequest{WaitMs: 25_000}); err != nil || time.Since(start) > limit {
+				t.Errorf("among %d keepers, news took %v (%v)", keepers, time.Since(start), err)
+			}
+		})
+	}
+}

@@ -64,7 +64,7 @@ func TestLongPollDoesNotWaitOutASecondKeeperThatIsGone(t *testing.T) {
 			m.paused.Store(true)
 		}
 		start := time.Now()
-		_, err := c.Watch(t.Context(), &pb.WatchRequest{WaitMs: wait.Milliseconds()})
+		_, err := poll(t, c, &pb.WatchRequest{WaitMs: wait.Milliseconds()})
 		if err != nil || time.Since(start) > wait+6*time.Second {
 			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
 		}
@@ -75,11 +75,11 @@ func TestLongPollLeavesAKeeperThatAnotherCallHasFoundSilent(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 2)
 		c, preferred := newClient(t, network, mocks, Options{})
-		must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest)))
+		must[*pb.WatchResponse](t)(poll(t, c, new(pb.WatchRequest)))
 		preferred[0].paused.Store(true)
 		go func() { _ = claim(t, c) }()
 		start := time.Now()
-		_, err := c.Watch(t.Context(), &pb.WatchRequest{WaitMs: 25_000})
+		_, err := poll(t, c, &pb.WatchRequest{WaitMs: 25_000})
 		if err != nil || time.Since(start) > 3*time.Second {
 			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
 		}
@@ -239,7 +239,7 @@ func TestEveryCallLeavesTwoKeepersThatAreCutOff(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 1))
 				network, mocks := startMocks(t, 5)
 				c, preferred := newClient(t, network, mocks, Options{Patience: time.Hour})
-				must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest)))
+				must[*pb.WatchResponse](t)(poll(t, c, new(pb.WatchRequest)))
 				preferred[0].cut.Store(true)
 				preferred[1].cut.Store(true)
 				election := time.Duration(random.IntN(3000)) * time.Millisecond
@@ -254,7 +254,7 @@ func TestEveryCallLeavesTwoKeepersThatAreCutOff(t *testing.T) {
 					request := &pb.WatchRequest{WaitMs: []int64{0, 1000, 4000, 25_000}[random.IntN(4)]}
 					calls.Go(func() {
 						time.Sleep(at)
-						must[*pb.WatchResponse](t)(c.Watch(t.Context(), request))
+						must[*pb.WatchResponse](t)(poll(t, c, request))
 					})
 				}
 				err := claim(t, c)

@@ -90,7 +90,7 @@ func TestASlowHomeSlowsNoTwoClaimsInARow(t *testing.T) {
 		relays[0].onClaim = answerAfter(held)
 		for _, want := range []time.Duration{held, 0} {
 			start := time.Now()
-			must[*pb.PostClaimResponse](t)(session.PostClaim(t.Context(), new(pb.PostClaimRequest)))
+			must[*pb.PostClaimResponse](t)(session.PostClaim(WithOpenPost(t.Context(), new(OpenPost)), new(pb.PostClaimRequest)))
 			if took := time.Since(start); took != want {
 				t.Errorf("a claim took %v, not %v", took, want)
 			}

@@ -48,12 +48,13 @@ func TestARelayThatSitsOnNewsIsLeft(t *testing.T) {
 				network, mocks := startRelays(t, 2)
 				c, preferred := newClient(t, network, mocks, Options{})
 				c.signed.noteTime(now-took.Milliseconds(), time.Now())
+				c.signed.noteEpoch(&pb.Epoch{SealedAt: 1, Params: &pb.Params{ValidationMs: patienceParts * patience.Milliseconds()}}, 0)
 				preferred[0].onWatch = func(context.Context) *pb.WatchResponse {
 					time.Sleep(took)
 					epoch := &pb.Epoch{SealedAt: 1, SeedAt: test.seedAt, Params: &pb.Params{ValidationMs: patienceParts * patience.Milliseconds()}}
 					return &pb.WatchResponse{Epoch: epoch, Now: test.signedAt}
 				}
-				must[*pb.WatchResponse](t)(c.Watch(t.Context(), &pb.WatchRequest{WaitMs: took.Milliseconds()}))
+				must[*pb.WatchResponse](t)(poll(t, c, &pb.WatchRequest{WaitMs: took.Milliseconds()}))
 				time.Sleep(patience)
 				err := claim(t, c)
 				if left := preferred[0].claims.Load() == 0; left != test.left || err != nil {

@@ -190,7 +190,7 @@ func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.Wa
 
 // confirmWatch returns a part of the answer to Watch. A faulty keeper can stall the record and so be the only one to answer, so one's word never does.
 func (s *HostSession) confirmWatch(ctx context.Context, r *pb.WatchRequest, part func(*pb.WatchResponse) *pb.WatchResponse) (agree.Confirmed[*pb.WatchResponse], error) {
-	return confirm(ctx, s.Client, keeping(s.watching(r), part), need{held: heldFor(r.GetWaitMs()), twoAtOnce: true}) // guard: second-look
+	return confirm(ctx, s.Client, keeping(s.watching(r), part), need{held: heldFor(r.GetWaitMs()), twoAtOnce: true, witnessed: true}) // guard: second-look
 }
 
 // asWatched returns a bulletin in the form of an answer to Watch.

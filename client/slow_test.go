@@ -8,9 +8,14 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
+// poll asks one keeper, as Watch does before it has two give the answer.
+func poll(t *testing.T, c *Client, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	return c.watching(r)(t.Context(), c)
+}
+
 // settle makes a client's first call, and waits until its check of the roster has left no other connection.
 func settle(t *testing.T, c *Client) {
-	must[*pb.WatchResponse](t)(c.watching(new(pb.WatchRequest))(t.Context(), c))
+	must[*pb.WatchResponse](t)(poll(t, c, new(pb.WatchRequest)))
 	time.Sleep(2 * silenceLimit)
 }
 
@@ -100,7 +105,7 @@ func TestStarvedKeeperIsLeftAfterALatePoll(t *testing.T) {
 			home  *mock
 		}{{2200 * time.Millisecond, preferred[0]}, {2300 * time.Millisecond, preferred[1]}} {
 			preferred[0].delay.Store(int64(test.delay))
-			must[*pb.WatchResponse](t)(c.Watch(t.Context(), &pb.WatchRequest{WaitMs: 2000}))
+			must[*pb.WatchResponse](t)(poll(t, c, &pb.WatchRequest{WaitMs: 2000}))
 			time.Sleep(100 * time.Millisecond)
 			if home := c.route.current(); home.id != test.home.id {
 				t.Errorf("after a poll of %v the client is at keeper %d", test.delay, home.id)

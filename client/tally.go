@@ -42,6 +42,8 @@ type tally[T proto.Message] struct {
 	turns      int
 	named      map[uint64]bool
 	hasCarrier bool
+	// fetching has the keepers that are asked for a witness.
+	fetching map[uint64]bool
 	// The timer first ends the turns, which sets isLate, and then each wait for all, which sets isOver for a moment. slack is added to both.
 	timer          <-chan time.Time
 	slack          time.Duration
@@ -66,6 +68,7 @@ func (t *tally[T]) decide(ctx context.Context, news opinion[T]) opinion[T] {
 	defer t.askers.Wait() // the caller may then change its request
 	defer cancel()
 	t.heard, t.opinions = map[uint64][]opinion[T]{}, make(chan opinion[T])
+	t.fetching = map[uint64]bool{}
 	t.aligning, t.alignments = map[pair]bool{}, make(chan alignment[T])
 	if t.twoAtOnce {
 		t.askOneBut(ctx, []uint64{c.route.current().keeper()})
@@ -100,7 +103,7 @@ func (t *tally[T]) conclude(ctx context.Context, news opinion[T], listed []*pb.K
 	}
 	t.align(ctx, news)
 	// This is the one place that takes a lone word. Keepers that were asked in turn say nothing of those that were not.
-	if t.named != nil && (t.isOver || t.isIdle() || t.allHeard && !hadHeardAll) { // guard: all-by-name
+	if t.named != nil && (t.isOver || t.isIdle() || t.allHeard && !hadHeardAll) {
 		if only, taken := t.loneWord(ctx); taken {
 			return only, true
 		}
@@ -149,6 +152,7 @@ func (t *tally[T]) askMore(ctx context.Context, news opinion[T], listed []*pb.Ke
 	case t.named != nil:
 		if t.isOver || t.isShort(listed) {
 			t.askThroughCarrier(ctx, listed)
+			t.askForWitnesses(ctx, listed)
 		}
 	case t.isIdle() && !t.isLate && t.keepers == nil && news.counts() && t.turns < min(mostInTurn, len(listed)):
 		t.askOneBut(ctx, slices.Collect(maps.Keys(t.heard)))

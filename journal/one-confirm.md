@@ -1,6 +1,6 @@
 # One way to confirm an answer
 
-**Decision.** Every answer that no signature proves goes through one function of the client, `confirm(ctx, client, question, need)`. A *need* says how many keepers must give the answer, which part must be the same, whether an answer can prove itself, and whether one keeper's word will do when no other speaks.
+**Decision.** Every answer that no signature proves goes through one function of the client, `confirm(ctx, client, question, need)`. A *need* says how many keepers must give the answer. A *waiver* says whether an answer can prove itself, and whether one keeper's word will do when no other speaks.
 
 ## The problem
 
@@ -47,6 +47,7 @@ Both waits grow by 0.2 ms for each host of the network. Otherwise a crowd that i
 - **Polls let one keeper slow a reader in a new way.** Pages agree as far as the shorter goes, so a keeper that gave one fact at a time held 2,000 facts up for 400 s. A page that is shorter than the facts known to exist then waited a second for others, which [hit sound keepers too](short-pages-of-facts.md).
 - **Two keepers that were aligned settled any question.** The check before a debit needs four, and had never been dated before. So a debit was sent with three of five up, though it was still not confirmed. Only a slow test of the command showed it.
 - **The gist of a standing that a liar left out was a panic.** The walk of every false field found it on its first run.
+- **A need once named the part of an answer that had to be the same,** and the whole was returned. Three testers in turn used the rest ([bug 137](bugs/137-one-keepers-word.md)). Now a question returns only what its caller may read, and package `agree` compares all of that. Only it can make a `Confirmed`, which is all that the scheduler takes.
 
 ## What stays
 

@@ -6,6 +6,7 @@ package host
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -94,7 +95,8 @@ func tellEveryLie(t *testing.T, polled bool, targets []lieTarget) {
 				tell(told)
 				return !proto.Equal(told, truth)
 			}
-			if slices.ContainsFunc(truths, changes) {
+			// No witness is asked for here. Package envelope walks the lies about one.
+			if slices.ContainsFunc(truths, changes) && !strings.HasPrefix(l.Name, "witness.") {
 				t.Run(fmt.Sprint(proto.MessageName(target.kind).Name(), ".", l.Name, " ", target.when), func(t *testing.T) {
 					t.Parallel()
 					if target.when == midWork {

@@ -24,6 +24,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/consensus/pki/pkitest"
 	"kestrelgrid.example/assay/internal/support/merkle"
+	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
@@ -236,7 +237,23 @@ func (k *oneKeeper) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetSta
 }
 
 func (k *oneKeeper) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	return answerAs(ctx, k, r, k.network.Watch)
+	return answerAs(ctx, k, r, func(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+		answer, err := k.network.Watch(ctx, r)
+		if err != nil || len(r.GetWitnessNonce()) == 0 {
+			return answer, err
+		}
+		answer = proto.CloneOf(answer)
+		answer.Witness = k.network.all[4].witness(r, answer)
+		return answer, nil
+	})
+}
+
+// witness signs an answer, as a keeper does that follows the log, whether it serves or not.
+func (k *oneKeeper) witness(r *pb.WatchRequest, answer *pb.WatchResponse) *pb.AskResponse {
+	epoch, _ := proto.Marshal(answer.GetEpoch())
+	signed := envelope.NewAnswer(answer, nil)
+	tree := envelope.NewTree([]*pb.Question{envelope.WitnessQuestion(r)}, []*pb.ForwardResponse_Item{{Answer: signed}})
+	return &pb.AskResponse{Answer: signed, Attestation: envelope.Attest(k.signer, &pb.Attestation{Keeper: k.id, Now: answer.GetNow(), Epoch: epoch}, tree)}
 }
 
 func (k *oneKeeper) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error) {

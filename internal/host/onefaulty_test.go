@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -386,12 +385,12 @@ func TestAKeeperThatIsAloneInAnOutageCostsAHostNoWork(t *testing.T) {
 	}
 }
 
-// Keepers that reach only their leader refuse all calls, while the record goes on. A host takes no lone word, so it cannot take part.
-func TestKnownIssueAHostThatOnlyOneKeeperServesEarnsNothing(t *testing.T) {
+// Keepers that reach only their leader refuse all calls, while the record goes on.
+func TestAHostThatOnlyOneKeeperServesIsPaid(t *testing.T) {
 	testmode.Full(t)
-	synctest.Test(t, func(t *testing.T) {
+	bothWays(t, func(t *testing.T, polled bool) {
 		r := newRecord(t, equalWeights(2)...)
-		keepers := newFiveKeepers(r, true)
+		keepers := newFiveKeepers(r, polled)
 		for _, k := range keepers.all[1:] {
 			k.lie = func(proto.Message, func() (proto.Message, error)) (proto.Message, error) {
 				return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "its links to most others are down")
@@ -399,7 +398,6 @@ func TestKnownIssueAHostThatOnlyOneKeeperServesEarnsNothing(t *testing.T) {
 		}
 		r.start(0, honest, keepers.install)
 		r.start(1, honest)
-		reward := r.net.Hosts[0].In(r.settle()).GetPayout().GetReward()
-		knownbug.Want(t, reward > 0, "the host was paid %d", reward)
+		r.wantPaid(r.settle(), 0, testScore)
 	})
 }

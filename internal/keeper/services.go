@@ -83,9 +83,11 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 		Latest: k.latest, Health: k.health, Peers: k.peers.Client(), Now: k.replica.Now, Logger: k.log,
 		Posts: k.intake, HoldNotes: k.core.HoldNotes, Polls: poller, Record: record, Proofs: proofs, Operator: operator, NextFacts: reader.NextFacts,
 	})
+	poller.Witness = k.uplink.Witness
 	poller.RelaysAfter, k.health.CheckRelays = k.uplink.RelaysAfter, k.uplink.CheckCurrent
 	peerMux.HandleFunc("GET "+uplink.PeerPath, k.uplink.ServePeer)
 	peerMux.HandleFunc("POST "+uplink.CarriedPath, k.uplink.ServeCarried)
+	peerMux.HandleFunc("POST "+uplink.WitnessPath, k.uplink.ServeWitness)
 	peerMux.HandleFunc("POST "+uplink.NotesPath, k.uplink.ServeNotes)
 	notes := &serve.NoteDoor{Network: k.signer.Network, Pass: k.uplink.SpreadNotes}
 

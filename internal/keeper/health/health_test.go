@@ -66,3 +66,28 @@ func TestAReadOfAHungDiskIsRefusedOnceTheKeeperLags(t *testing.T) {
 		}
 	})
 }
+
+func TestAKeeperThatServesNobodyIsAWitnessOnlyWhileItFollowsTheLog(t *testing.T) {
+	cutOff := consensus.Status{Leader: 2, Live: all[:2], Lagging: true}
+	for name, c := range map[string]struct {
+		status    consensus.Status
+		lastEntry time.Duration
+		bearsOut  bool
+	}{
+		"it reaches only its leader": {cutOff, 5 * time.Second, true},
+		"it gets no entries":         {cutOff, 11 * time.Second, false},
+		"it has no leader":           {consensus.Status{Live: all[:1]}, time.Second, false},
+		"it has just started":        {consensus.Status{Leader: 2, Live: all, Recovering: true, Lagging: true}, time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			watch(t, func(t *testing.T, k *healthtest.Keeper) {
+				k.Latest.NoteEntry(time.Now().UnixMilli())
+				k.Set(c.status, c.lastEntry)
+				_, refusal := k.Health.ViewInService()
+				if _, err := k.Health.ViewAsWitness(); refusal == nil || (err == nil) != c.bearsOut {
+					t.Errorf("a host is told %v, and another keeper %v", refusal, err)
+				}
+			})
+		})
+	}
+}

@@ -26,6 +26,18 @@ func (m *Monitor) ViewInService() (*ledger.View, error) {
 	return m.currentView()
 }
 
+// witnessAge is twice the time between two entries of a running record.
+const witnessAge = 10 * time.Second
+
+// ViewAsWitness returns the ledger for bearing another keeper out. One that is out of service may do so while it still follows the log.
+func (m *Monitor) ViewAsWitness() (*ledger.View, error) {
+	moment, age := m.Moment(), time.Duration(m.replica.Now()-m.latest.State().Stamp)*time.Millisecond
+	if !m.inService.active() && (!moment.Ready() || age.Abs() > witnessAge) {
+		return nil, m.Unavailable()
+	}
+	return m.currentView()
+}
+
 // currentView returns the ledger as this keeper has it, unless that is still under older rules.
 func (m *Monitor) currentView() (*ledger.View, error) {
 	view := m.core.View()

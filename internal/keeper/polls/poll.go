@@ -39,6 +39,8 @@ type Service struct {
 	Followed func() *pb.Roster
 	// RelaysAfter returns the list of relays if it is later than a generation.
 	RelaysAfter func(generation uint64) *pb.RelayList
+	// Witness returns another keeper's signed answer, or nil.
+	Witness func(context.Context, *pb.WatchRequest) (*pb.AskResponse, error)
 
 	progress progressCache
 }
@@ -72,7 +74,7 @@ func NeverWaits(request proto.Message) bool {
 	case *pb.GetStatusRequest, *pb.PostNoteRequest:
 		return true
 	case *pb.WatchRequest:
-		return r.GetAfterRevision() == 0
+		return r.GetAfterRevision() == 0 && len(r.GetWitnessNonce()) == 0
 	}
 	return false
 }
@@ -92,19 +94,30 @@ func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespo
 		return nil, err
 	}
 	answer := s.Watched(view, r)
+	if len(r.GetWitnessNonce()) > 0 {
+		if answer.Witness, err = s.Witness(ctx, r); err != nil {
+			return nil, err
+		}
+	}
 	answer.Epoch, answer.Now = view.Summary(), s.Now()
 	return answer, nil
 }
 
 // Watched returns the part of an answer to Watch that depends on who asks.
 func (s *Service) Watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchResponse {
-	answer := &pb.WatchResponse{Standing: view.Standing(r.GetHost()), Relays: s.RelaysAfter(r.GetKnownRelays())}
-	answer.Hosts = uint32(view.Table().Len())
-	if summary := view.Summary(); len(summary.GetChallenge()) > 0 && summary.GetSeal() == nil {
-		answer.CheckpointHash = view.CheckpointHash()
-	}
+	answer := s.Standing(view, r.GetHost())
+	answer.Relays = s.RelaysAfter(r.GetKnownRelays())
 	if roster := s.Followed(); roster.GetGeneration() != r.GetKnownGeneration() {
 		answer.Roster = roster
+	}
+	return answer
+}
+
+// Standing returns the part of that which comes from the ledger.
+func (s *Service) Standing(view *ledger.View, host []byte) *pb.WatchResponse {
+	answer := &pb.WatchResponse{Standing: view.Standing(host), Hosts: uint32(view.Table().Len())}
+	if summary := view.Summary(); len(summary.GetChallenge()) > 0 && summary.GetSeal() == nil {
+		answer.CheckpointHash = view.CheckpointHash()
 	}
 	class := answer.GetStanding().GetAccount().GetClass()
 	if next := view.NextParamsOf(class).GetPuzzle(); next != protocol.ClassParams(view.Summary(), class).GetPuzzle() {

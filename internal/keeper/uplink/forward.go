@@ -210,6 +210,9 @@ func (b *batch) poll(question int, into *part) bool {
 	if q.GetProcedure() == api.NodeServiceWatchProcedure {
 		r := new(pb.WatchRequest)
 		err := decodeRequest(q.GetRequest(), r)
+		if err == nil && len(r.GetWitnessNonce()) > 0 {
+			return false
+		}
 		into.add(question, b.Polls.Watched(b.view, r), cmp.Or(err, polls.CheckWatch(r), polls.CheckHostSuits(b.view, r)), nil)
 		into.watched = true
 		return true
@@ -229,7 +232,7 @@ func (b *batch) poll(question int, into *part) bool {
 func (b *batch) lookUp(ctx context.Context, question int) error {
 	q := b.questions[question]
 	response, err := b.lookUps[q.GetProcedure()](ctx, q.GetRequest())
-	var alone part
+	alone := part{watched: q.GetProcedure() == api.NodeServiceWatchProcedure}
 	alone.add(question, response, b.Health.HaltIfCorrupt(err), nil)
 	return b.finish(ctx, &alone)
 }

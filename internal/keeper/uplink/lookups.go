@@ -32,7 +32,12 @@ func (s *Service) lookUpsByProcedure() map[string]lookUpFunc {
 		r.WaitMs = 0
 		return node.GetBriefs(ctx, r)
 	}
+	watchAtOnce := func(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+		r.AfterRevision = 0
+		return node.Watch(ctx, r)
+	}
 	return map[string]lookUpFunc{
+		api.NodeServiceWatchProcedure:            decoding(watchAtOnce),
 		api.NodeServiceGetBriefsProcedure:        decoding(briefsAtOnce),
 		api.NodeServiceGetProgressProcedure:      decoding(node.GetProgress),
 		api.NodeServicePostOrderProcedure:        decoding(s.Posts.PostOrder),

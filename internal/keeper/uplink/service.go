@@ -72,6 +72,7 @@ type Service struct {
 	// takingNotes bounds the batches of notes that it takes from other keepers at once.
 	takingNotes *admit.Gate
 	uploads     noteUploads
+	witnessing  witnessing
 }
 
 // New returns a service that starts from the later of the given list of relays and the stored one.

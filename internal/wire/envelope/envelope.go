@@ -4,7 +4,6 @@
 package envelope
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -29,8 +28,7 @@ func NewQuestion(procedure string, request proto.Message) (*pb.Question, error) 
 	if err != nil {
 		return nil, pb.Refuse(pb.Reason_REASON_MALFORMED, "%v", err)
 	}
-	question := &pb.Question{Procedure: procedure, Request: encoded, Nonce: make([]byte, nonceSize)}
-	_, _ = rand.Read(question.GetNonce()) // it never fails
+	question := &pb.Question{Procedure: procedure, Request: encoded, Nonce: NewNonce()}
 	_, err = KindOf(question)
 	return question, err
 }

@@ -36,7 +36,9 @@ type WatchRequest struct {
 	// The version of the newest rules that the host knows. With `host` set, one below Epoch.rules is told to upgrade.
 	Rules uint32 `protobuf:"varint,5,opt,name=rules,proto3" json:"rules,omitempty"`
 	// The list of relays is left out unless it is of a later generation than this.
-	KnownRelays   uint64 `protobuf:"varint,6,opt,name=known_relays,json=knownRelays,proto3" json:"known_relays,omitempty"`
+	KnownRelays uint64 `protobuf:"varint,6,opt,name=known_relays,json=knownRelays,proto3" json:"known_relays,omitempty"`
+	// With `host`, 16 random bytes have the keeper fetch a second keeper's signed answer too. Ask so only if no second keeper serves.
+	WitnessNonce  []byte `protobuf:"bytes,70401,opt,name=witness_nonce,json=witnessNonce,proto3" json:"witness_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,13 @@ func (x *WatchRequest) GetKnownRelays() uint64 {
 		return x.KnownRelays
 	}
 	return 0
+}
+
+func (x *WatchRequest) GetWitnessNonce() []byte {
+	if x != nil {
+		return x.WitnessNonce
+	}
+	return nil
 }
 
 // One host's place in the open epoch.
@@ -260,8 +269,10 @@ type WatchResponse struct {
 	Hosts uint32 `protobuf:"varint,41,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	// In the work phase: the hash of the checkpoint that the epoch started from. The challenge is the keepers' signature over it.
 	CheckpointHash []byte `protobuf:"bytes,42,opt,name=checkpoint_hash,json=checkpointHash,proto3" json:"checkpoint_hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Another keeper's answer, signed for witness_nonce. It is absent if none has answered. docs/bulletins.md says how to check it.
+	Witness       *AskResponse `protobuf:"bytes,70401,opt,name=witness,proto3" json:"witness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
@@ -346,6 +357,13 @@ func (x *WatchResponse) GetHosts() uint32 {
 func (x *WatchResponse) GetCheckpointHash() []byte {
 	if x != nil {
 		return x.CheckpointHash
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetWitness() *AskResponse {
+	if x != nil {
+		return x.Witness
 	}
 	return nil
 }
@@ -4209,14 +4227,15 @@ var File_assay_v1_api_proto protoreflect.FileDescriptor
 
 const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x17assay/v1/bulletin.proto\x1a\x16assay/v1/checker.proto\x1a\x15assay/v1/record.proto\x1a\x18assay/v1/statement.proto\"\xc6\x01\n" +
+	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x17assay/v1/bulletin.proto\x1a\x16assay/v1/checker.proto\x1a\x15assay/v1/record.proto\x1a\x14assay/v1/relay.proto\x1a\x18assay/v1/statement.proto\"\xed\x01\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\fR\x04host\x12)\n" +
 	"\x10known_generation\x18\x04 \x01(\x04R\x0fknownGeneration\x12\x14\n" +
 	"\x05rules\x18\x05 \x01(\rR\x05rules\x12!\n" +
-	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\"\xd5\x02\n" +
+	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\x12%\n" +
+	"\rwitness_nonce\x18\x81\xa6\x04 \x01(\fR\fwitnessNonce\"\xd5\x02\n" +
 	"\bStanding\x12+\n" +
 	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
@@ -4229,7 +4248,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x04pace\x18\b \x01(\x04R\x04pace\x12%\n" +
 	"\x0eowner_changing\x18< \x01(\bR\rownerChanging\x12\x1d\n" +
 	"\tfunded_in\x18\xe1\xd4\x03 \x01(\x04R\bfundedIn\x12!\n" +
-	"\x03ban\x18\x90\xa9\x04 \x01(\v2\r.assay.v1.BanR\x03ban\"\xaf\x02\n" +
+	"\x03ban\x18\x90\xa9\x04 \x01(\v2\r.assay.v1.BanR\x03ban\"\xe2\x02\n" +
 	"\rWatchResponse\x12%\n" +
 	"\x05epoch\x18\x01 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12.\n" +
@@ -4239,7 +4258,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\vnext_puzzle\x18( \x01(\tR\n" +
 	"nextPuzzle\x12\x14\n" +
 	"\x05hosts\x18) \x01(\rR\x05hosts\x12'\n" +
-	"\x0fcheckpoint_hash\x18* \x01(\fR\x0echeckpointHash\"S\n" +
+	"\x0fcheckpoint_hash\x18* \x01(\fR\x0echeckpointHash\x121\n" +
+	"\awitness\x18\x81\xa6\x04 \x01(\v2\x15.assay.v1.AskResponseR\awitness\"S\n" +
 	"\x10PostClaimRequest\x12%\n" +
 	"\x05claim\x18\x01 \x01(\v2\x0f.assay.v1.ClaimR\x05claim\x12\x18\n" +
 	"\aclosing\x18\x02 \x01(\bR\aclosing\"{\n" +
@@ -4636,34 +4656,35 @@ var file_assay_v1_api_proto_goTypes = []any{
 	(*Epoch)(nil),                   // 66: assay.v1.Epoch
 	(*Roster)(nil),                  // 67: assay.v1.Roster
 	(*RelayList)(nil),               // 68: assay.v1.RelayList
-	(*Claim)(nil),                   // 69: assay.v1.Claim
-	(*Acknowledgement)(nil),         // 70: assay.v1.Acknowledgement
-	(*Opening)(nil),                 // 71: assay.v1.Opening
-	(*Ballot)(nil),                  // 72: assay.v1.Ballot
-	(*Receipt)(nil),                 // 73: assay.v1.Receipt
-	(*Goodbye)(nil),                 // 74: assay.v1.Goodbye
-	(*Instruction)(nil),             // 75: assay.v1.Instruction
-	(*Enrolment)(nil),               // 76: assay.v1.Enrolment
-	(*Order)(nil),                   // 77: assay.v1.Order
-	(*OwnerOrder)(nil),              // 78: assay.v1.OwnerOrder
-	(*Finding)(nil),                 // 79: assay.v1.Finding
-	(*Keeper)(nil),                  // 80: assay.v1.Keeper
-	(*Backup)(nil),                  // 81: assay.v1.Backup
-	(*CheckingStatus)(nil),          // 82: assay.v1.CheckingStatus
-	(*Succession)(nil),              // 83: assay.v1.Succession
-	(*AsOf)(nil),                    // 84: assay.v1.AsOf
-	(*Fact)(nil),                    // 85: assay.v1.Fact
-	(*HostRecord)(nil),              // 86: assay.v1.HostRecord
-	(*Line)(nil),                    // 87: assay.v1.Line
-	(*Figures)(nil),                 // 88: assay.v1.Figures
-	(*LineSums)(nil),                // 89: assay.v1.LineSums
-	(*OrderSummary)(nil),            // 90: assay.v1.OrderSummary
-	(*PastOrder)(nil),               // 91: assay.v1.PastOrder
-	(*Cutoff)(nil),                  // 92: assay.v1.Cutoff
-	(*Class)(nil),                   // 93: assay.v1.Class
-	(*Network)(nil),                 // 94: assay.v1.Network
-	(*Checkpoint)(nil),              // 95: assay.v1.Checkpoint
-	(*Entry)(nil),                   // 96: assay.v1.Entry
+	(*AskResponse)(nil),             // 69: assay.v1.AskResponse
+	(*Claim)(nil),                   // 70: assay.v1.Claim
+	(*Acknowledgement)(nil),         // 71: assay.v1.Acknowledgement
+	(*Opening)(nil),                 // 72: assay.v1.Opening
+	(*Ballot)(nil),                  // 73: assay.v1.Ballot
+	(*Receipt)(nil),                 // 74: assay.v1.Receipt
+	(*Goodbye)(nil),                 // 75: assay.v1.Goodbye
+	(*Instruction)(nil),             // 76: assay.v1.Instruction
+	(*Enrolment)(nil),               // 77: assay.v1.Enrolment
+	(*Order)(nil),                   // 78: assay.v1.Order
+	(*OwnerOrder)(nil),              // 79: assay.v1.OwnerOrder
+	(*Finding)(nil),                 // 80: assay.v1.Finding
+	(*Keeper)(nil),                  // 81: assay.v1.Keeper
+	(*Backup)(nil),                  // 82: assay.v1.Backup
+	(*CheckingStatus)(nil),          // 83: assay.v1.CheckingStatus
+	(*Succession)(nil),              // 84: assay.v1.Succession
+	(*AsOf)(nil),                    // 85: assay.v1.AsOf
+	(*Fact)(nil),                    // 86: assay.v1.Fact
+	(*HostRecord)(nil),              // 87: assay.v1.HostRecord
+	(*Line)(nil),                    // 88: assay.v1.Line
+	(*Figures)(nil),                 // 89: assay.v1.Figures
+	(*LineSums)(nil),                // 90: assay.v1.LineSums
+	(*OrderSummary)(nil),            // 91: assay.v1.OrderSummary
+	(*PastOrder)(nil),               // 92: assay.v1.PastOrder
+	(*Cutoff)(nil),                  // 93: assay.v1.Cutoff
+	(*Class)(nil),                   // 94: assay.v1.Class
+	(*Network)(nil),                 // 95: assay.v1.Network
+	(*Checkpoint)(nil),              // 96: assay.v1.Checkpoint
+	(*Entry)(nil),                   // 97: assay.v1.Entry
 }
 var file_assay_v1_api_proto_depIdxs = []int32{
 	63,  // 0: assay.v1.Standing.account:type_name -> assay.v1.Account
@@ -4673,143 +4694,144 @@ var file_assay_v1_api_proto_depIdxs = []int32{
 	1,   // 4: assay.v1.WatchResponse.standing:type_name -> assay.v1.Standing
 	67,  // 5: assay.v1.WatchResponse.roster:type_name -> assay.v1.Roster
 	68,  // 6: assay.v1.WatchResponse.relays:type_name -> assay.v1.RelayList
-	69,  // 7: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
-	70,  // 8: assay.v1.PostClaimResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	69,  // 9: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
-	71,  // 10: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
-	70,  // 11: assay.v1.PostOpeningResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	72,  // 12: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
-	73,  // 13: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
-	70,  // 14: assay.v1.PostBallotResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
-	74,  // 15: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
-	75,  // 16: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
-	76,  // 17: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
-	77,  // 18: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
-	78,  // 19: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
-	18,  // 20: assay.v1.PostOrderRequest.recall:type_name -> assay.v1.OrderRecall
-	79,  // 21: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
-	66,  // 22: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
-	67,  // 23: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
-	67,  // 24: assay.v1.GetStatusResponse.ordered:type_name -> assay.v1.Roster
-	80,  // 25: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
-	81,  // 26: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
-	82,  // 27: assay.v1.GetStatusResponse.checking:type_name -> assay.v1.CheckingStatus
-	66,  // 28: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
-	62,  // 29: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
-	62,  // 30: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
-	83,  // 31: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
-	84,  // 32: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
-	66,  // 33: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
-	84,  // 34: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
-	84,  // 35: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
-	63,  // 36: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
-	84,  // 37: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
-	84,  // 38: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
-	63,  // 39: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
-	84,  // 40: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
-	84,  // 41: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
-	85,  // 42: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
-	85,  // 43: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
-	85,  // 44: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
-	84,  // 45: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
-	84,  // 46: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
-	38,  // 47: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
-	84,  // 48: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
-	84,  // 49: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
-	86,  // 50: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
-	84,  // 51: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
-	84,  // 52: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
-	86,  // 53: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
-	84,  // 54: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
-	84,  // 55: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
-	86,  // 56: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
-	84,  // 57: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
-	84,  // 58: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
-	87,  // 59: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
-	84,  // 60: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
-	84,  // 61: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
-	88,  // 62: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
-	84,  // 63: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
-	89,  // 64: assay.v1.SumLinesResponse.accounts:type_name -> assay.v1.LineSums
-	84,  // 65: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
-	90,  // 66: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
-	84,  // 67: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
-	85,  // 68: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
-	63,  // 69: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
-	91,  // 70: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
-	92,  // 71: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
-	93,  // 72: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
-	94,  // 73: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
-	95,  // 74: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
-	96,  // 75: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
-	66,  // 76: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
-	85,  // 77: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
-	86,  // 78: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
-	95,  // 79: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
-	60,  // 80: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
-	59,  // 81: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
-	25,  // 82: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
-	0,   // 83: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
-	3,   // 84: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
-	5,   // 85: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
-	7,   // 86: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
-	9,   // 87: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
-	11,  // 88: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
-	17,  // 89: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
-	13,  // 90: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
-	15,  // 91: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
-	20,  // 92: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
-	22,  // 93: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
-	24,  // 94: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
-	29,  // 95: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
-	31,  // 96: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
-	33,  // 97: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
-	35,  // 98: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
-	37,  // 99: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
-	40,  // 100: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
-	42,  // 101: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
-	44,  // 102: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
-	46,  // 103: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
-	48,  // 104: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
-	50,  // 105: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
-	52,  // 106: assay.v1.RecordService.SumLines:input_type -> assay.v1.SumLinesRequest
-	54,  // 107: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
-	56,  // 108: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
-	58,  // 109: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
-	27,  // 110: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
-	2,   // 111: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
-	4,   // 112: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
-	6,   // 113: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
-	8,   // 114: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
-	10,  // 115: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
-	12,  // 116: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
-	19,  // 117: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
-	14,  // 118: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
-	16,  // 119: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
-	21,  // 120: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
-	23,  // 121: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
-	25,  // 122: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
-	30,  // 123: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
-	32,  // 124: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
-	34,  // 125: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
-	36,  // 126: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
-	39,  // 127: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
-	41,  // 128: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
-	43,  // 129: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
-	45,  // 130: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
-	47,  // 131: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
-	49,  // 132: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
-	51,  // 133: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
-	53,  // 134: assay.v1.RecordService.SumLines:output_type -> assay.v1.SumLinesResponse
-	55,  // 135: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
-	57,  // 136: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
-	61,  // 137: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
-	28,  // 138: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
-	111, // [111:139] is the sub-list for method output_type
-	83,  // [83:111] is the sub-list for method input_type
-	83,  // [83:83] is the sub-list for extension type_name
-	83,  // [83:83] is the sub-list for extension extendee
-	0,   // [0:83] is the sub-list for field type_name
+	69,  // 7: assay.v1.WatchResponse.witness:type_name -> assay.v1.AskResponse
+	70,  // 8: assay.v1.PostClaimRequest.claim:type_name -> assay.v1.Claim
+	71,  // 9: assay.v1.PostClaimResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	70,  // 10: assay.v1.PostNoteRequest.claim:type_name -> assay.v1.Claim
+	72,  // 11: assay.v1.PostOpeningRequest.opening:type_name -> assay.v1.Opening
+	71,  // 12: assay.v1.PostOpeningResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	73,  // 13: assay.v1.PostBallotRequest.ballot:type_name -> assay.v1.Ballot
+	74,  // 14: assay.v1.PostBallotResponse.receipt:type_name -> assay.v1.Receipt
+	71,  // 15: assay.v1.PostBallotResponse.acknowledgement:type_name -> assay.v1.Acknowledgement
+	75,  // 16: assay.v1.PostGoodbyeRequest.goodbye:type_name -> assay.v1.Goodbye
+	76,  // 17: assay.v1.PostInstructionRequest.instruction:type_name -> assay.v1.Instruction
+	77,  // 18: assay.v1.PostEnrolmentRequest.enrolment:type_name -> assay.v1.Enrolment
+	78,  // 19: assay.v1.PostOrderRequest.order:type_name -> assay.v1.Order
+	79,  // 20: assay.v1.PostOrderRequest.owner_order:type_name -> assay.v1.OwnerOrder
+	18,  // 21: assay.v1.PostOrderRequest.recall:type_name -> assay.v1.OrderRecall
+	80,  // 22: assay.v1.GetBriefsResponse.findings:type_name -> assay.v1.Finding
+	66,  // 23: assay.v1.GetStatusResponse.epoch:type_name -> assay.v1.Epoch
+	67,  // 24: assay.v1.GetStatusResponse.roster:type_name -> assay.v1.Roster
+	67,  // 25: assay.v1.GetStatusResponse.ordered:type_name -> assay.v1.Roster
+	81,  // 26: assay.v1.GetStatusResponse.leaving:type_name -> assay.v1.Keeper
+	82,  // 27: assay.v1.GetStatusResponse.backups:type_name -> assay.v1.Backup
+	83,  // 28: assay.v1.GetStatusResponse.checking:type_name -> assay.v1.CheckingStatus
+	66,  // 29: assay.v1.NetworkStatus.epoch:type_name -> assay.v1.Epoch
+	62,  // 30: assay.v1.NetworkStatus.keepers:type_name -> assay.v1.NetworkStatus.Report
+	62,  // 31: assay.v1.NetworkStatus.leaving:type_name -> assay.v1.NetworkStatus.Report
+	84,  // 32: assay.v1.VouchRequest.successions:type_name -> assay.v1.Succession
+	85,  // 33: assay.v1.GetEpochRequest.as_of:type_name -> assay.v1.AsOf
+	66,  // 34: assay.v1.GetEpochResponse.epoch:type_name -> assay.v1.Epoch
+	85,  // 35: assay.v1.GetEpochResponse.as_of:type_name -> assay.v1.AsOf
+	85,  // 36: assay.v1.GetAccountRequest.as_of:type_name -> assay.v1.AsOf
+	63,  // 37: assay.v1.GetAccountResponse.account:type_name -> assay.v1.Account
+	85,  // 38: assay.v1.GetAccountResponse.as_of:type_name -> assay.v1.AsOf
+	85,  // 39: assay.v1.GetAccountsRequest.as_of:type_name -> assay.v1.AsOf
+	63,  // 40: assay.v1.GetAccountsResponse.accounts:type_name -> assay.v1.Account
+	85,  // 41: assay.v1.GetAccountsResponse.as_of:type_name -> assay.v1.AsOf
+	85,  // 42: assay.v1.GetVerdictRequest.as_of:type_name -> assay.v1.AsOf
+	86,  // 43: assay.v1.GetVerdictResponse.verdict:type_name -> assay.v1.Fact
+	86,  // 44: assay.v1.GetVerdictResponse.resolution:type_name -> assay.v1.Fact
+	86,  // 45: assay.v1.GetVerdictResponse.acceptance:type_name -> assay.v1.Fact
+	85,  // 46: assay.v1.GetVerdictResponse.as_of:type_name -> assay.v1.AsOf
+	85,  // 47: assay.v1.GetCommitteeRequest.as_of:type_name -> assay.v1.AsOf
+	38,  // 48: assay.v1.GetCommitteeResponse.slots:type_name -> assay.v1.Slot
+	85,  // 49: assay.v1.GetCommitteeResponse.as_of:type_name -> assay.v1.AsOf
+	85,  // 50: assay.v1.GetHostRequest.as_of:type_name -> assay.v1.AsOf
+	87,  // 51: assay.v1.GetHostResponse.host:type_name -> assay.v1.HostRecord
+	85,  // 52: assay.v1.GetHostResponse.as_of:type_name -> assay.v1.AsOf
+	85,  // 53: assay.v1.ListHostsRequest.as_of:type_name -> assay.v1.AsOf
+	87,  // 54: assay.v1.ListHostsResponse.hosts:type_name -> assay.v1.HostRecord
+	85,  // 55: assay.v1.ListHostsResponse.as_of:type_name -> assay.v1.AsOf
+	85,  // 56: assay.v1.ListHistoryRequest.as_of:type_name -> assay.v1.AsOf
+	87,  // 57: assay.v1.ListHistoryResponse.hosts:type_name -> assay.v1.HostRecord
+	85,  // 58: assay.v1.ListHistoryResponse.as_of:type_name -> assay.v1.AsOf
+	85,  // 59: assay.v1.ListStatementRequest.as_of:type_name -> assay.v1.AsOf
+	88,  // 60: assay.v1.ListStatementResponse.lines:type_name -> assay.v1.Line
+	85,  // 61: assay.v1.ListStatementResponse.as_of:type_name -> assay.v1.AsOf
+	85,  // 62: assay.v1.ListFiguresRequest.as_of:type_name -> assay.v1.AsOf
+	89,  // 63: assay.v1.ListFiguresResponse.figures:type_name -> assay.v1.Figures
+	85,  // 64: assay.v1.ListFiguresResponse.as_of:type_name -> assay.v1.AsOf
+	90,  // 65: assay.v1.SumLinesResponse.accounts:type_name -> assay.v1.LineSums
+	85,  // 66: assay.v1.ListOrdersRequest.as_of:type_name -> assay.v1.AsOf
+	91,  // 67: assay.v1.ListOrdersResponse.orders:type_name -> assay.v1.OrderSummary
+	85,  // 68: assay.v1.ListOrdersResponse.as_of:type_name -> assay.v1.AsOf
+	86,  // 69: assay.v1.StreamFactsResponse.facts:type_name -> assay.v1.Fact
+	63,  // 70: assay.v1.CheckpointPart.accounts:type_name -> assay.v1.Account
+	92,  // 71: assay.v1.CheckpointPart.orders:type_name -> assay.v1.PastOrder
+	93,  // 72: assay.v1.CheckpointPart.cutoffs:type_name -> assay.v1.Cutoff
+	94,  // 73: assay.v1.CheckpointPart.classes:type_name -> assay.v1.Class
+	95,  // 74: assay.v1.ExportResponse.network:type_name -> assay.v1.Network
+	96,  // 75: assay.v1.ExportResponse.before:type_name -> assay.v1.Checkpoint
+	97,  // 76: assay.v1.ExportResponse.entry:type_name -> assay.v1.Entry
+	66,  // 77: assay.v1.ExportResponse.epoch:type_name -> assay.v1.Epoch
+	86,  // 78: assay.v1.ExportResponse.fact:type_name -> assay.v1.Fact
+	87,  // 79: assay.v1.ExportResponse.host:type_name -> assay.v1.HostRecord
+	96,  // 80: assay.v1.ExportResponse.after:type_name -> assay.v1.Checkpoint
+	60,  // 81: assay.v1.ExportResponse.part:type_name -> assay.v1.CheckpointPart
+	59,  // 82: assay.v1.ExportResponse.piece:type_name -> assay.v1.ExportPiece
+	25,  // 83: assay.v1.NetworkStatus.Report.status:type_name -> assay.v1.GetStatusResponse
+	0,   // 84: assay.v1.NodeService.Watch:input_type -> assay.v1.WatchRequest
+	3,   // 85: assay.v1.NodeService.PostClaim:input_type -> assay.v1.PostClaimRequest
+	5,   // 86: assay.v1.NodeService.PostNote:input_type -> assay.v1.PostNoteRequest
+	7,   // 87: assay.v1.NodeService.PostOpening:input_type -> assay.v1.PostOpeningRequest
+	9,   // 88: assay.v1.NodeService.PostBallot:input_type -> assay.v1.PostBallotRequest
+	11,  // 89: assay.v1.NodeService.PostGoodbye:input_type -> assay.v1.PostGoodbyeRequest
+	17,  // 90: assay.v1.NodeService.PostOrder:input_type -> assay.v1.PostOrderRequest
+	13,  // 91: assay.v1.NodeService.PostInstruction:input_type -> assay.v1.PostInstructionRequest
+	15,  // 92: assay.v1.NodeService.PostEnrolment:input_type -> assay.v1.PostEnrolmentRequest
+	20,  // 93: assay.v1.NodeService.GetBriefs:input_type -> assay.v1.GetBriefsRequest
+	22,  // 94: assay.v1.NodeService.GetProgress:input_type -> assay.v1.GetProgressRequest
+	24,  // 95: assay.v1.RecordService.GetStatus:input_type -> assay.v1.GetStatusRequest
+	29,  // 96: assay.v1.RecordService.GetEpoch:input_type -> assay.v1.GetEpochRequest
+	31,  // 97: assay.v1.RecordService.GetAccount:input_type -> assay.v1.GetAccountRequest
+	33,  // 98: assay.v1.RecordService.GetAccounts:input_type -> assay.v1.GetAccountsRequest
+	35,  // 99: assay.v1.RecordService.GetVerdict:input_type -> assay.v1.GetVerdictRequest
+	37,  // 100: assay.v1.RecordService.GetCommittee:input_type -> assay.v1.GetCommitteeRequest
+	40,  // 101: assay.v1.RecordService.GetHost:input_type -> assay.v1.GetHostRequest
+	42,  // 102: assay.v1.RecordService.ListHosts:input_type -> assay.v1.ListHostsRequest
+	44,  // 103: assay.v1.RecordService.ListHistory:input_type -> assay.v1.ListHistoryRequest
+	46,  // 104: assay.v1.RecordService.GetModule:input_type -> assay.v1.GetModuleRequest
+	48,  // 105: assay.v1.RecordService.ListStatement:input_type -> assay.v1.ListStatementRequest
+	50,  // 106: assay.v1.RecordService.ListFigures:input_type -> assay.v1.ListFiguresRequest
+	52,  // 107: assay.v1.RecordService.SumLines:input_type -> assay.v1.SumLinesRequest
+	54,  // 108: assay.v1.RecordService.ListOrders:input_type -> assay.v1.ListOrdersRequest
+	56,  // 109: assay.v1.RecordService.StreamFacts:input_type -> assay.v1.StreamFactsRequest
+	58,  // 110: assay.v1.RecordService.Export:input_type -> assay.v1.ExportRequest
+	27,  // 111: assay.v1.AdminService.Vouch:input_type -> assay.v1.VouchRequest
+	2,   // 112: assay.v1.NodeService.Watch:output_type -> assay.v1.WatchResponse
+	4,   // 113: assay.v1.NodeService.PostClaim:output_type -> assay.v1.PostClaimResponse
+	6,   // 114: assay.v1.NodeService.PostNote:output_type -> assay.v1.PostNoteResponse
+	8,   // 115: assay.v1.NodeService.PostOpening:output_type -> assay.v1.PostOpeningResponse
+	10,  // 116: assay.v1.NodeService.PostBallot:output_type -> assay.v1.PostBallotResponse
+	12,  // 117: assay.v1.NodeService.PostGoodbye:output_type -> assay.v1.PostGoodbyeResponse
+	19,  // 118: assay.v1.NodeService.PostOrder:output_type -> assay.v1.PostOrderResponse
+	14,  // 119: assay.v1.NodeService.PostInstruction:output_type -> assay.v1.PostInstructionResponse
+	16,  // 120: assay.v1.NodeService.PostEnrolment:output_type -> assay.v1.PostEnrolmentResponse
+	21,  // 121: assay.v1.NodeService.GetBriefs:output_type -> assay.v1.GetBriefsResponse
+	23,  // 122: assay.v1.NodeService.GetProgress:output_type -> assay.v1.GetProgressResponse
+	25,  // 123: assay.v1.RecordService.GetStatus:output_type -> assay.v1.GetStatusResponse
+	30,  // 124: assay.v1.RecordService.GetEpoch:output_type -> assay.v1.GetEpochResponse
+	32,  // 125: assay.v1.RecordService.GetAccount:output_type -> assay.v1.GetAccountResponse
+	34,  // 126: assay.v1.RecordService.GetAccounts:output_type -> assay.v1.GetAccountsResponse
+	36,  // 127: assay.v1.RecordService.GetVerdict:output_type -> assay.v1.GetVerdictResponse
+	39,  // 128: assay.v1.RecordService.GetCommittee:output_type -> assay.v1.GetCommitteeResponse
+	41,  // 129: assay.v1.RecordService.GetHost:output_type -> assay.v1.GetHostResponse
+	43,  // 130: assay.v1.RecordService.ListHosts:output_type -> assay.v1.ListHostsResponse
+	45,  // 131: assay.v1.RecordService.ListHistory:output_type -> assay.v1.ListHistoryResponse
+	47,  // 132: assay.v1.RecordService.GetModule:output_type -> assay.v1.GetModuleResponse
+	49,  // 133: assay.v1.RecordService.ListStatement:output_type -> assay.v1.ListStatementResponse
+	51,  // 134: assay.v1.RecordService.ListFigures:output_type -> assay.v1.ListFiguresResponse
+	53,  // 135: assay.v1.RecordService.SumLines:output_type -> assay.v1.SumLinesResponse
+	55,  // 136: assay.v1.RecordService.ListOrders:output_type -> assay.v1.ListOrdersResponse
+	57,  // 137: assay.v1.RecordService.StreamFacts:output_type -> assay.v1.StreamFactsResponse
+	61,  // 138: assay.v1.RecordService.Export:output_type -> assay.v1.ExportResponse
+	28,  // 139: assay.v1.AdminService.Vouch:output_type -> assay.v1.VouchResponse
+	112, // [112:140] is the sub-list for method output_type
+	84,  // [84:112] is the sub-list for method input_type
+	84,  // [84:84] is the sub-list for extension type_name
+	84,  // [84:84] is the sub-list for extension extendee
+	0,   // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_assay_v1_api_proto_init() }
@@ -4821,6 +4843,7 @@ func file_assay_v1_api_proto_init() {
 	file_assay_v1_bulletin_proto_init()
 	file_assay_v1_checker_proto_init()
 	file_assay_v1_record_proto_init()
+	file_assay_v1_relay_proto_init()
 	file_assay_v1_statement_proto_init()
 	file_assay_v1_api_proto_msgTypes[61].OneofWrappers = []any{
 		(*ExportResponse_Network)(nil),

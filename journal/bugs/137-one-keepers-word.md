@@ -1,0 +1,30 @@
+# 137: One keeper's word was still taken
+
+**Found by** two testers, which are models, with a mock in front of one keeper of six, and by a review of the design.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| `assay accounts` gave a false `payable` and weight in a third of its runs, and `go-live` lost its guard. | `confirm` compared a gist of two answers, and returned the whole of one. | It compares all that a question returns. Lists of accounts are compared page by page, as of one entry. | `TestOneFaultyKeeperFalsifiesNoFieldOfALookUp` |
+| A liar's longer page would have passed. This was a lead. | An alignment returned the later answer if the earlier was its start. | It goes through the same comparison. | `TestOneFaultyKeeperLengthensNoPageThatAnotherEndsEarly` |
+| A false crowd and false deadlines let one keeper hold openings until they were abandoned. | The scheduler learnt from each single answer to `Watch`. | It takes only an `agree.Confirmed`. A plain `Watch` asks two keepers. | `TestOneFaultyKeeperSetsNoDeadline` |
+| A look-up rested on one keeper while four served. | The failure of a second opinion, which tries only some keepers, passed for that of all. | A lone word is taken in one place, after all were asked by name. | `TestALookUpTakesALoneWordOnlyAfterAllKeepersWereAsked` |
+| Hosts were sealed at 573 in place of 1,100. | A bare success hid a refusal. The repeat met it, and told nobody. | The host keeps the claim open, and takes its score back if two keepers refuse it. | `TestOneFaultyKeeperHidesNoRefusalOfAClaim` |
+| Superseded claims doubled the load of an outage. | Each had its own loop of repeats. | There is one open claim. | `TestAHostRepeatsOnlyItsLastUnknownClaim` |
+| A host with an old file of three keepers lost all its pay. | Among fewer than four, a host took a lone word. | It never does. | `TestAHostTakesNoLoneStandingHoweverFewKeepersItKnows` |
+| All hosts lost the epoch when followers reached only their leader. | No second keeper would give a standing. | [The leader fetches one's signature.](../witnessed-standings.md) | `TestAHostThatOnlyOneKeeperServesIsPaid`, `TestHostsThatOnlyOneKeeperServesLearnTheirStandings` |
+
+## What the fixes cost
+
+None of this was timed.
+
+- A plain `Watch` asks two keepers, and a third if their times differ.
+- On a busy record, the first page of a list of accounts is read three times, to align it. If over 65,536 changes to accounts come during a list, its later pages agree only while no claim changes them, so it may have to wait for a pause in the claims.
+- A look-up that only one keeper answers dials all the others first.
+- An opening with no acknowledgement counts as made a quarter of a second and a round trip later.
+- Among two or three keepers, a host waits if no second one serves or signs.
+
+## What is left
+
+- A plain call is one server's word. No fix is possible for a caller that checks nothing.
+- Only the first keeper knows whether an order is a repeat, so it can falsify the count of rows that a command calls "done before". The order is carried out once either way.
+- A frozen key's list of relays is still followed. Keepers would have to certify each list.
