@@ -148,6 +148,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [One scheduler owns a call](one-scheduler.md) | One pure state machine in place of five layers of retries, and why a crowd's post waits ten times as long as designed. |
 | [Briefs on one word](briefs-on-one-word.md) | No duty ends on one keeper's word, and two that contradict each other are asked last. |
 | [One way to confirm](one-confirm.md) | One function asks keepers in turn, then all, until enough agree. |
+| [Witnessed standings](witnessed-standings.md) | The one keeper that serves a host fetches a second one's signature. |
 | [Slow is not dead](slow-is-not-dead.md) | Why a crowd dialled too often, how a host now keeps to slow paths, and where overload still feeds itself. |
 | [A crowd sends its notes in turn](notes-in-turn.md) | A note is timed by a reading of the clocks and a random turn. 24,000 hosts lose under 0.1%, and 100,000 do not. |
 | [A crowd at the servers](a-crowd-at-the-servers.md) | One loop pushes bulletins, notes get no answer, idle relays probe seldom, what 24,000 hosts then cost, and where their last pay goes. |

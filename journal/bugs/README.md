@@ -312,6 +312,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 134 | [Keys that had lost their right read new payout addresses](134-former-readers.md) |
 | 135 | [`go-live` misread files](135-go-live-misread-files.md) |
 | 136 | [Guards on orders had gaps](136-gaps-in-guards.md) |
+| 137 | [One keeper's word was still taken](137-one-keepers-word.md) |
 | new | [One keeper could forge an order](one-keeper-forges-an-order.md) |
 | new | [One slow post cost a host a quarter of its pay](one-slow-post-cost-a-quarter.md) |
 | new | [A restart near the seal cost a far host a fifth of its pay](restart-skips-the-safe-post.md) |

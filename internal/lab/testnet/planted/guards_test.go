@@ -28,7 +28,7 @@ var guards = map[string]map[string]bt.Mutation{
 	},
 	"internal/host": {
 		"a second refusal":  bt.Rewrite("second-refusal", "!$o.counts()", "$o.err != nil"),
-		"a second standing": bt.Before("second-look", "if true { return $recv.Client.Watch($1, $2) }"),
+		"a second standing": bt.Rewrite("second-look", "confirm($ctx, $c, $ask, $n)", "confirm($ctx, $c.At($c.route.current().keeper()), $ask, $n)"),
 		"a post's repeat":   bt.Always("repeat-post"),
 		"the challenge":     bt.Rewrite("verify-challenge", "$err != nil", "false"),
 	},
