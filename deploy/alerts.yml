@@ -340,9 +340,9 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Money has been due to hosts for over 4 days. Read the log of assay payouts run on {{ $labels.instance }}."}
       - alert: AssayPayoutsFailing
-        expr: assay_payouts_problems > 0 or assay_payouts_returned_ratio > 0.5
+        expr: assay_payouts_problems > 0 or assay_payouts_unit_failed > 0 or assay_payouts_returned_ratio > 0.5
         labels: {severity: ticket}
-        annotations: {summary: "The last payout on {{ $labels.instance }} failed, or mostly came back. Read its log."}
+        annotations: {summary: "The last payout on {{ $labels.instance }} failed, mostly came back, or came back again for some account. Read its log."}
       - alert: AssayAuditFailed
         expr: assay_auditor_failed_epochs > 0
         labels: {severity: page}

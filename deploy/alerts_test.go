@@ -27,7 +27,8 @@ func allMetrics(t *testing.T) (keeper, relay, hosts string) {
 func payoutMetrics(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "payouts.prom")
 	get(0, payout.Report{}.WriteMetrics(path))
-	return readText(path)
+	ofTheUnit := names(`(assay_payouts_\w+)`, readText("systemd/assay-payouts.service"))[0]
+	return readText(path) + "# TYPE " + ofTheUnit + "\n" + ofTheUnit + " 0\n"
 }
 
 // names returns, sorted, the distinct texts that a pattern's group matches.

@@ -113,8 +113,9 @@ func (p payer) crashUntilDone() (crashes int) {
 	return crashes
 }
 
-// writeOnly leaves a payout as a crash before its debit does. It is in the form of the script of version 6, which a run takes over.
-func (p payer) writeOnly(name string) {
+// writeOnly leaves a payout as a crash before its debit does. It is in the form of the script of version 6, so from now on pay takes those over first.
+func (p *payer) writeOnly(name string) {
+	p.functions = strings.Replace(p.functions, "pay() { assay payouts run", "pay() { assay payouts take-over && assay payouts run", 1)
 	p.wantExit("assay payouts due --out payouts/"+name+".csv", 0, "")
 }
 
@@ -193,3 +194,10 @@ func (p *payer) refound() {
 
 // settle ends the open epoch, in which nobody works.
 func (p payer) settle() { p.RunTo(p.Epoch().GetNumber()+1, pb.Phase_PHASE_WORK) }
+
+// wrapBank has pay call a script, in which %q stands for the bank in testdata.
+func (p *payer) wrapBank(script string) {
+	bank := get(filepath.Abs("testdata/bank"))
+	get(0, os.WriteFile(p.path("wrapper"), fmt.Appendf(nil, script, bank), 0o700))
+	p.functions = strings.Replace(p.functions, bank, "./wrapper", 1)
+}

@@ -107,18 +107,22 @@ func TestNoRunSucceedsWhileTheBankDisagreesWithADebit(t *testing.T) {
 	p.wantAccounted(earned) // nothing is debited while the bank is down
 	p.wantExit("rm down; echo 1 >forgets; pay", 4, "is debited, and the bank has not taken it")
 	p.wantExit("rm forgets; touch slow; pay", 1, "Pending 300 (payments: 3)")
-	p.wantExit("rm slow; sed -i 1d bank.log; sed -i s/pending/sent/ bank.log; pay", 0, "Sent 300 (payments: 3)")
+	// A bank that drops a pending payment looks like one that has sent it, and forgotten its ID too soon.
+	dropped := p.payments()[0].id
+	p.wantExit("rm slow; sed -i 1d bank.log; sed -i s/pending/sent/ bank.log; pay", 4, dropped)
+	p.wantExit("pay --send "+dropped, 0, "Sent 100 (payments: 1)")
 
 	id := p.payments()[0].id
 	for lie, text := range map[string]string{
 		id + ",returned,90": "reports 90 for it", id + ",sent,100": "sent 2 times", id + ",pending,100": "though it was sent",
 		"$'" + id + ",returned,100\\n" + id + ",pending,100'": "though it was returned",
-		id + ",paid,100": "lacks a state", "connecting": "must print only",
+		id + ",paid,100": "lacks a state", "connecting": "must print only", id[1:] + ",returned,100": "does not begin with a payment's ID",
 	} {
 		p.wantExit("echo "+lie+" >lies; pay", 4, text)
 		p.wantExit("rm lies; pay", 0, "Sent 0 (payments: 0). Returned 0")
 	}
 	p.wantExit("cp bank.log books; sed -i 1d bank.log; pay", 4, "no longer reports it")
+	p.settle()
 	p.wantExit("pay --watch 0s", 0, "Sent 0")
 	p.wantExit("sed 1s/sent/returned/ books >bank.log; pay --watch 0s", 0, "Returned 0")
 	p.wantExit("pay --bounce-key ''", 4, "give --bounce-key")
@@ -198,16 +202,19 @@ credit() { assay credit --operator-key bounce.key --earnings --force --id "${1##
 		earned = append(earned, p.earn(fmt.Sprint("earned-", i), 6, func(int) uint64 { return 100 })...)
 		p.wantExit("set -e; "+state, 0, "")
 	}
-	p.wantExit("touch down; pay", 4, `the payout "2027/01/09" is not checked`)
-	p.wantExit("rm down; printf 'name,amount\\nhost-0,5\\n' >payouts/other.csv; pay", 4, "no file of `assay payouts due`")
-	p.wantExit("rm payouts/other.csv; pay", 0, "")
+	p.wantExit("cp bank.log books; pay --min 999", 4, "no run pays the files payouts/2027/01/09.*")
+	p.wantExit("cmp books bank.log && printf 'name,amount\\nhost-0,5\\n' >payouts/other.csv; assay payouts take-over", 2, "no file of `assay payouts due`")
+	p.wantExit("rm payouts/other.csv; touch down; pay", 4, `the payout "2027/01/09" is not checked`)
+	// Version 5 had a return credited under any ID, so only the operator knows of this one.
+	p.wantExit("rm down; pay", 4, "may have been credited already")
+	p.wantExit("k=$(key 2027/01/16 3); pay --return-to 2027/01/16-$k=$k", 0, "Returned 100 (payments: 1)")
 	// The script has returned the first row of one of two payouts whose names end alike, and both have come back.
 	for _, name := range []string{"2027/03/01", "2027/04/01"} {
 		earned = append(earned, p.earn("earned for "+name, 1, func(int) uint64 { return 100 })...)
 		p.wantExit("set -e; n="+name+"; take $n; bank $n 1 returned; mark $n 1", 0, "")
 	}
-	p.wantExit("credit 2027/03/01 1; pay --min 999", 4, "whose name ends alike")
-	p.wantExit("k=$(key 2027/03/01 1); pay --return-to 2027/03/01-$k= --return-to 2027/04/01-$k=$k", 0, "Sent 200")
+	p.wantExit("credit 2027/03/01 1; assay payouts take-over; pay --min 999", 4, "may have been credited already")
+	p.wantExit("k=$(key 2027/03/01 1); pay --settled 2027/03/01-$k --return-to 2027/04/01-$k=$k", 0, "Sent 200")
 	p.wantAllPaid(earned)
 }
 
@@ -217,6 +224,7 @@ func TestAPaymentThatComesBackBetweenTwoRunsIsCreditedThoughItsWatchIsOver(t *te
 	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
 	// The bank has since forgotten another payment, which is no fault after so long.
 	p.wantExit("pay && sed -i 1s/sent/returned/ bank.log && sed -n 2p bank.log >old && sed -i 2d bank.log", 0, "")
+	p.settle()
 	p.wantExit("pay --watch 1ms && cat old >>bank.log", 0, "Returned 100")
 	p.wantAllPaid(earned)
 }
@@ -320,6 +328,8 @@ func TestReconcilingSendsNothingToAnAddressThatTheRulesHaveNotChecked(t *testing
 		assay debit --payments-key payments.key --id "payouts run 1" --csv x.csv --receipt x.paid`, p.Hosts[0].Public()), 0, "1 debited now")
 	p.settle()
 	p.wantExit("pay --reconcile", 4, "nothing of it is sent")
+	p.wantExit("pay --send 1", 4, "nothing of it is sent")
+	p.wantExit("pay --settled 1", 0, "")
 	p.finish()
 	if sent := p.payments(); len(sent) > 0 {
 		t.Errorf("the bank has %+v", sent)

@@ -43,7 +43,7 @@ An address shows as its tag, unless --payments-key reads it. A file always has t
 Take a false credit back with "assay debit --deposit" once it is free.`,
 	}
 	thaw := &cobra.Command{Use: "thaw ACCOUNT...", Short: "Let the payouts of frozen accounts go on"}
-	cmd.AddCommand(payoutsRunCommand(), listPayable(due, list), addressesCommand(), payoutDelayCommand(), rekeyCommand(), setFrozen(freeze, true), setFrozen(thaw, false))
+	cmd.AddCommand(payoutsRunCommand(), takeOverCommand(), listPayable(due, list), addressesCommand(), payoutDelayCommand(), rekeyCommand(), setFrozen(freeze, true), setFrozen(thaw, false))
 	return cmd
 }
 

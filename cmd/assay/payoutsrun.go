@@ -34,7 +34,10 @@ It may be killed at any moment. PROGRAM is yours, and is called in two ways:
   PROGRAM report   reads a line for each ID, and prints ID,STATE,AMOUNT for each that the bank has;
                    STATE is pending, sent or returned
 
-Only the report counts. What it lacks is sent again, and what is returned goes back to its account.
+Only the report counts. What it lacks is sent if its debit is younger than --watch, for which the
+bank must know an ID. What is returned goes back to its account. Each run names what neither the
+record nor the bank can settle, until you give --send or --settled for it. Those take a payment's
+ID, or for all the named payments of some payouts a number such as 7, or numbers such as 1-30.
 
 It exits with 0 if every debit is sent or returned, and with 1 if some are pending at the bank.
 It exits with 2 if no new payout could begin, with 3 if the keepers gave no answer or another run
@@ -53,20 +56,25 @@ func payoutsRunCommand() *cobra.Command {
 	flags.StringVar(&f.paymentsKeyFile, "payments-key", "", "the `file` of the key that debits, and reads addresses")
 	bounceKey := flags.String("bounce-key", "", "the `file` of a key that may reward, which credits what the bank returns")
 	flags.Uint64Var(&config.Least, "min", 1, "leave smaller amounts for later")
-	flags.DurationVar(&config.Watch, "watch", 30*24*time.Hour, "for how long to ask the bank whether a sent payment has come back")
+	flags.DurationVar(&config.Watch, "watch", 30*24*time.Hour, "for how long the bank knows an ID, and is asked whether a sent payment has come back")
 	returnTo := flags.StringArray("return-to", nil, "credit a returned payment to another account, as `ID=ACCOUNT`")
+	flags.StringArrayVar((*[]string)(&config.Send), "send", nil, "send the named payment with this `ID`, which the bank has never made")
+	flags.StringArrayVar((*[]string)(&config.Settled), "settled", nil, "stop naming the payment with this `ID`, which needs nothing more")
 	flags.BoolVar(&config.Reconcile, "reconcile", false, "debit again what the record has lost, and read back what the folder has lost")
 	metricsFile := flags.String("metrics-file", "", "write metrics to this `file`, for node_exporter's textfile collector")
 	debitKeepersFlag(cmd, &f.debitKeepers)
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("bank"), cmd.MarkFlagRequired("payments-key")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return f.connect(cmd, f.paymentsKeyFile, false, func(o operator.Operator) error {
+		var report *payout.Report
+		err := f.connect(cmd, f.paymentsKeyFile, false, func(o operator.Operator) (err error) {
 			config.Payer, config.Bank.Log = o, cmd.ErrOrStderr()
 			if err := completePayouts(&config, *bounceKey, *returnTo); err != nil {
 				return err
 			}
-			return runPayouts(cmd, config, *metricsFile)
+			report, err = runPayouts(cmd, config)
+			return err
 		})
+		return writePayoutMetrics(*metricsFile, report, err)
 	}
 	return cmd
 }
@@ -83,8 +91,8 @@ func completePayouts(config *payout.Config, bounceKey string, returnTo []string)
 	}
 	config.ReturnTo = map[string]string{}
 	for _, text := range returnTo {
-		id, account, hasSign := strings.Cut(text, "=")
-		if id == "" || !hasSign {
+		id, account, _ := strings.Cut(text, "=")
+		if id == "" || account == "" {
 			return fmt.Errorf("--return-to takes ID=ACCOUNT, not %q", text)
 		}
 		config.ReturnTo[id] = account
@@ -99,20 +107,39 @@ func completePayouts(config *payout.Config, bounceKey string, returnTo []string)
 	return err
 }
 
-func runPayouts(cmd *cobra.Command, config payout.Config, metricsFile string) error {
+// writePayoutMetrics writes the file however a run has ended, and returns its outcome. report is nil if the run could not begin.
+func writePayoutMetrics(path string, report *payout.Report, outcome error) error {
+	if path == "" || errors.Is(outcome, disk.ErrLocked) { // the run that has the folder writes it
+		return outcome
+	}
+	if report == nil {
+		report = &payout.Report{Stopped: outcome}
+	}
+	err := report.WriteMetrics(path)
+	if err == nil {
+		return outcome
+	}
+	if len(report.Unfinished) > 0 || report.Stopped != nil {
+		return errors.Join(outcome, err)
+	}
+	return exitError{exitBadInput, err}
+}
+
+func runPayouts(cmd *cobra.Command, config payout.Config) (*payout.Report, error) {
 	report, err := payout.Run(cmd.Context(), config)
 	switch {
 	case errors.Is(err, disk.ErrLocked):
-		return exitError{exitUnavailable, err}
+		return nil, exitError{exitUnavailable, err}
 	case errors.Is(err, context.Canceled):
-		return errInterrupted
+		report.Stopped = err
+		return &report, errInterrupted
 	case client.Retryable(err):
 		report.Stopped = err
 	case err != nil:
 		report.Unfinished = append([]error{err}, report.Unfinished...)
 	}
-	if metricsFile != "" && !report.DueSince.IsZero() {
-		report.Stopped = errors.Join(report.Stopped, report.WriteMetrics(metricsFile))
+	for _, payment := range report.Bouncing[:min(len(report.Bouncing), mostUnfinished)] {
+		cmd.PrintErrf("The %s has come back, as did the one before. Ask the account for another address, or freeze it.\n", payment)
 	}
 	for _, note := range report.Notes {
 		cmd.PrintErrln(note)
@@ -120,7 +147,7 @@ func runPayouts(cmd *cobra.Command, config payout.Config, metricsFile string) er
 	cmd.PrintErr(describeWithheld(report.Withheld))
 	_, unprinted := fmt.Fprintf(cmd.OutOrStdout(), "Debited %s. Sent %s. Returned %s. Pending %s.\n",
 		describeSum(report.Debited), describeSum(report.Sent), describeSum(report.Returned), describeSum(report.Pending))
-	return cmp.Or(outcomeOfPayouts(report), unprinted)
+	return &report, cmp.Or(outcomeOfPayouts(report), unprinted)
 }
 
 func describeSum(s payout.Sum) string { return fmt.Sprintf("%d (payments: %d)", s.Amount, s.Payments) }

@@ -1,9 +1,9 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"time"
 
 	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -28,22 +28,32 @@ func (o Operator) PastDebit(ctx context.Context, id string) (*pb.PastOrder, erro
 // ErrNoPayout means that the rules did not hold an order's rows to what was due, and to the addresses in force.
 var ErrNoPayout = errors.New("is a plain debit, or one that was said to be paid already")
 
-// RowsOfPayout returns the rows of a payout of a settled epoch, short ones too, and when that epoch settled.
-// The order's hash vouches for the rows.
-func (o Operator) RowsOfPayout(ctx context.Context, past *pb.PastOrder) (rows []csvfile.Amount, at time.Time, _ error) {
+// RowsOfPayout returns the rows of a payout of a settled epoch, short ones too, and its Operator.Salt. The order's hash vouches for them.
+func (o Operator) RowsOfPayout(ctx context.Context, past *pb.PastOrder) (rows []csvfile.Amount, salt []byte, _ error) {
 	order, err := o.carriedOut(ctx, past)
 	if err != nil {
-		return nil, at, err
+		return nil, nil, err
 	}
 	if order == nil {
-		return nil, at, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "a keeper's log of epoch %d lacks the order %q", past.GetEpoch(), past.GetId())
+		return nil, nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "a keeper's log of epoch %d lacks the order %q", past.GetEpoch(), past.GetId())
 	}
 	for _, t := range order.GetTransfers() {
 		if order.GetAlreadyPaid() || t.GetDebit() == 0 || t.GetAddress() == "" && !order.GetEarnings() {
-			return nil, at, ErrNoPayout
+			return nil, nil, ErrNoPayout
 		}
 		rows = append(rows, csvfile.Amount{Key: t.GetHost(), Amount: t.GetDebit(), Address: t.GetAddress(), Earnings: order.GetEarnings()})
 	}
-	then, err := o.Client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: past.GetEpoch()})
-	return rows, time.UnixMilli(then.GetEpoch().GetSettledAt()), err
+	if bytes.Equal(order.GetListHash(), csvfile.ListHash(len(rows))) {
+		return rows, nil, nil
+	}
+	return rows, order.GetListHash(), nil
+}
+
+// HasTransfer reports whether a key of any role has had just these rows carried out under an ID. They must fit one order. It orders nothing.
+func (o Operator) HasTransfer(ctx context.Context, id string, rows []csvfile.Amount, direction Direction) (bool, error) {
+	now, err := o.lookUp(ctx, o.orderOf(rows, len(rows), direction), seriesID{given: id}, direction)
+	if differs(err) {
+		return false, nil
+	}
+	return err == nil && now.GetOrder() != nil, err
 }

@@ -32,6 +32,8 @@ type Operator struct {
 	ShowReview func(*Review) error
 	// Paying marks debits as payouts, which are meant to take earnings.
 	Paying bool
+	// Salt, if set, is the list's hash in an order of transfers, whose rows must fit one order. The same rows with another are no repeat.
+	Salt []byte
 	// Class is the one whose settings it changes and reviews.
 	Class string
 

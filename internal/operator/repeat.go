@@ -67,7 +67,11 @@ func errOtherOrder(past *pb.PastOrder) error {
 
 // takeIfCarriedOut gives an order the transfers if it then has a past order's content. Before rules 4 no order had a list's hash.
 func takeIfCarriedOut(order *pb.Order, transfers []*pb.Transfer, past *pb.PastOrder) bool {
-	for _, whole := range [][]byte{order.GetListHash(), nil} {
+	hashes := [][]byte{order.GetListHash()}
+	if csvfile.HasLaterPart(order) || bytes.Equal(order.GetListHash(), csvfile.ListHash(protocol.MaxTransfers)) {
+		hashes = append(hashes, nil)
+	}
+	for _, whole := range hashes {
 		if hasContentOf(&pb.Order{Transfers: transfers, ListHash: whole, Earnings: order.GetEarnings(), Deposit: order.GetDeposit()}, past) {
 			order.Transfers, order.ListHash = transfers, whole
 			return true

@@ -85,12 +85,7 @@ func (o Operator) makeParts(ctx context.Context, id string, rows []csvfile.Amoun
 	var refusal error
 	for some := range slices.Chunk(rows, protocol.MaxTransfers) {
 		before := len(parts) * protocol.MaxTransfers
-		order := &pb.Order{
-			Transfers: transfersOf(some, direction), ListHash: csvfile.ListHash(len(rows) - before),
-			SkipShort: direction >= DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
-		}
-		// Keepers of version 4 check machines' names only if they are asked to.
-		order.NamesMachines = direction == Credit
+		order := o.orderOf(some, len(rows)-before, direction)
 		p := part{order: order, mayWait: direction == DebitDue, numbers: rowNumbers(before, len(some))}
 		if err := o.lookUpPrivately(ctx, &p, payees, seriesID{given: id, before: before}, direction); err != nil {
 			return nil, err
@@ -154,6 +149,20 @@ func (o Operator) lookUpPrivately(ctx context.Context, p *part, payees payees, i
 	}
 	p.order.Transfers = transfers
 	return o.lookUpPart(ctx, p, id, direction)
+}
+
+// orderOf returns the order for the next rows of a file that has so many left.
+func (o Operator) orderOf(rows []csvfile.Amount, left int, direction Direction) *pb.Order {
+	order := &pb.Order{
+		Transfers: transfersOf(rows, direction), ListHash: csvfile.ListHash(left),
+		SkipShort: direction >= DebitCovered, Earnings: rows[0].Earnings, Deposit: rows[0].Deposit,
+		// Keepers of version 4 check machines' names only if they are asked to.
+		NamesMachines: direction == Credit,
+	}
+	if o.Salt != nil {
+		order.ListHash = o.Salt
+	}
+	return order
 }
 
 func rowNumbers(before, count int) (numbers []int) {

@@ -10,19 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
-	"strings"
 	"time"
 
-	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/proctree"
 )
 
-const (
-	// inputFile is the bank program's standard input. A pipe would end in mid-line if the run were killed, and so cut an address short.
-	inputFile = "bank-input"
-	// outputWait is how long a program's children may keep its output open once it has ended.
-	outputWait = 5 * time.Second
-	lockRetry  = 50 * time.Millisecond
-)
+// callLock is the file whose lock all the processes of a call inherit, so that no call overlaps one that was cut short.
+const callLock = "bank-lock"
 
 // Bank is a market's own program, which docs/payouts.md describes.
 type Bank struct {
@@ -34,19 +29,6 @@ type Bank struct {
 	Log io.Writer
 }
 
-// word is what the bank says of one payment.
-type word struct {
-	// state is pending, sent or bounced.
-	state  state
-	amount uint64
-	// sendings is how many lines say that it was sent.
-	sendings int
-	// cameBack is set if any line says that it was returned.
-	cameBack bool
-}
-
-var reportedStates = map[string]state{"pending": pending, "sent": sent, "returned": bounced}
-
 // send hands payments to the bank. Only a report says what became of them.
 func (b Bank) send(ctx context.Context, f folder, payments []*payment) error {
 	lines := make([][]string, len(payments))
@@ -56,8 +38,8 @@ func (b Bank) send(ctx context.Context, f folder, payments []*payment) error {
 	return b.call(ctx, f, "send", lines, b.Log)
 }
 
-// report returns, by ID, the bank's word on each payment that it has taken. It may have others too.
-func (b Bank) report(ctx context.Context, f folder, payments []*payment) (map[string]word, error) {
+// report returns, by plainID, the bank's word on each payment that it has taken. It may have others too.
+func (b Bank) report(ctx context.Context, f folder, payments []*payment) (map[string]*word, error) {
 	lines := make([][]string, len(payments))
 	for i, m := range payments {
 		lines[i] = []string{m.ID}
@@ -73,76 +55,80 @@ func (b Bank) report(ctx context.Context, f folder, payments []*payment) (map[st
 	return words, nil
 }
 
-// parseReport lets an ID's last line say how it stands.
-func parseReport(text io.Reader) (map[string]word, error) {
-	words, lines := map[string]word{}, csv.NewReader(text)
-	lines.FieldsPerRecord, lines.ReuseRecord = 3, true
-	for {
-		cells, err := lines.Read()
-		if errors.Is(err, io.EOF) {
-			return words, nil
-		}
-		if err != nil {
-			return nil, err
-		}
-		id, state := strings.TrimPrefix(cells[0], "\ufeff"), reportedStates[cells[1]]
-		amount, err := strconv.ParseUint(cells[2], 10, 64)
-		if state == "" || err != nil {
-			return nil, fmt.Errorf("%.200q lacks a state of pending, sent or returned, or a whole amount", strings.Join(cells, ","))
-		}
-		w := word{state, amount, words[id].sendings, words[id].cameBack || state == bounced}
-		if state == sent {
-			w.sendings++
-		}
-		words[id] = w
-	}
-}
-
+// call runs the program on files. A pipe for its input would end in mid-line if the run were killed, and so cut an address short.
+// One for its output would be held open by any helper that it leaves running.
 func (b Bank) call(ctx context.Context, f folder, verb string, lines [][]string, output io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, b.Timeout)
 	defer cancel()
-	input, err := openInput(ctx, f.path(inputFile), lines)
-	if err != nil {
+	var files [3]*os.File
+	for i := range files {
+		file, err := disk.Nameless(string(f))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		files[i] = file
+	}
+	stdin, stdout, stderr := files[0], files[1], files[2]
+	if err := csv.NewWriter(io.NewOffsetWriter(stdin, 0)).WriteAll(lines); err != nil {
 		return err
 	}
-	defer input.Close()
-	program := exec.CommandContext(ctx, b.Program, verb)
-	program.Stdin, program.Stdout, program.Stderr, program.WaitDelay = input, output, b.Log, outputWait
-	err = program.Run()
-	if ctx.Err() != nil {
-		return fmt.Errorf("%s %s was stopped: %w", b.Program, verb, ctx.Err())
-	}
-	// The program has ended by itself, so a server that it has left running is no reason to wait.
-	if err := errors.Join(err, release(input)); err != nil {
+	program := exec.Command(b.Program, verb)
+	program.Stdin, program.Stdout, program.Stderr = stdin, stdout, stderr
+	err := runAlone(ctx, f, program)
+	_ = copyAll(b.Log, stderr) // a log that is full or closed must not stop the pay
+	if err := errors.Join(err, copyAll(output, stdout)); err != nil {
 		return fmt.Errorf("%s %s: %w", b.Program, verb, err)
 	}
 	return nil
 }
 
-// openInput writes the program's input, and locks it. The program inherits the lock, so that no call overlaps one whose run was killed.
-func openInput(ctx context.Context, path string, lines [][]string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
-	if err != nil {
-		return nil, err
+// copyAll copies what a file has now. A helper may go on writing to it.
+func copyAll(to io.Writer, file *os.File) error {
+	info, err := file.Stat()
+	if err == nil {
+		_, err = io.Copy(to, io.NewSectionReader(file, 0, info.Size()))
 	}
-	if err := fill(ctx, file, lines); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	return err
 }
 
-func fill(ctx context.Context, file *os.File, lines [][]string) error {
-	for err := hold(file); err != nil; err = hold(file) {
-		if retry.Wait(ctx, lockRetry, nil) != nil {
-			return fmt.Errorf("the bank's program of an earlier run still has %s open: %w", file.Name(), err)
+// runAlone runs a program once nothing is left of an earlier call that was cut short.
+func runAlone(ctx context.Context, f folder, program *exec.Cmd) error {
+	lock, err := awaitEarlierCall(ctx, f)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	program.ExtraFiles = []*os.File{lock}
+	tree, err := proctree.Start(program)
+	if err != nil {
+		return err
+	}
+	exited := make(chan error, 1)
+	go func() { exited <- program.Wait() }()
+	select {
+	case <-ctx.Done():
+		tree.Kill()
+		return fmt.Errorf("it was stopped: %w", ctx.Err())
+	case err = <-exited:
+	}
+	if !program.ProcessState.Exited() {
+		tree.Kill()
+		return err
+	}
+	// The program has ended by itself, so a helper that it has left running is no reason to wait. The next call locks a new file.
+	tree.Release()
+	return errors.Join(err, os.Remove(f.path(callLock)))
+}
+
+func awaitEarlierCall(ctx context.Context, f folder) (*os.File, error) {
+	for {
+		lock, err := disk.LockInside(ctx, string(f), callLock)
+		if !errors.Is(err, disk.ErrLocked) {
+			return lock, err
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("the bank's program of an earlier run still has %s open, or a process that it started has", f.path(callLock))
 		}
 	}
-	if err := file.Truncate(0); err != nil {
-		return err
-	}
-	if err := csv.NewWriter(file).WriteAll(lines); err != nil {
-		return err
-	}
-	_, err := file.Seek(0, io.SeekStart)
-	return err
 }

@@ -1,67 +1,47 @@
 package payout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"kestrelgrid.example/assay/internal/operator"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/protocol/address"
 )
 
-// deliver has the bank send what it lacks of a payout, and holds its reports against the debit. It fails only if the folder does.
-func (r *run) deliver(ctx context.Context, p *payout) error {
-	asked, began := p.taken(), time.Now()
-	isLastLook := r.isWatched(p.heading) && !r.isRecent(p.heading)
-	if !r.isWatched(p.heading) {
-		asked = p.those((*payment).isOpen)
-	}
-	if len(asked) == 0 {
-		return nil
-	}
-	before := snapshot(p)
-	var err error
-	for some := range slices.Chunk(asked, protocol.MaxTransfers) { // only a script's payout has more
-		err = errors.Join(err, r.deliverSome(ctx, p, some))
-	}
-	if err != nil {
-		r.unfinished("the payout %q is not checked against the bank: %w", p.ID, err)
-	}
-	for _, m := range p.payments {
-		if m.Doubt != "" {
-			r.unfinished("%s: the bank %s", describe(p, m), m.Doubt)
-		} else if m.State == debited {
-			r.unfinished("%s is debited, and the bank has not taken it", describe(p, m))
-		}
-	}
-	if isLastLook && err == nil {
-		p.LastLook = began
-	} else if slices.Equal(before, snapshot(p)) {
-		return nil
-	}
-	return r.folder.save(p)
+// isRecent reports whether a time is within the watch.
+func (r *run) isRecent(at time.Time) bool { return r.now.Sub(at) < r.Watch }
+
+// isWatched also holds for one last look afterwards, since a payment may have come back between two runs.
+func (r *run) isWatched(h heading) bool {
+	return h.LastLook.Before(h.LastNews.Add(r.Watch)) || h.LastLook.IsZero()
 }
 
-func (r *run) deliverSome(ctx context.Context, p *payout, payments []*payment) error {
-	unknown, err := r.hear(ctx, p, payments)
-	if err != nil {
+// deliver holds a debited payout against the record and the bank, and takes each payment's next step.
+// It fails only if the folder does, the keepers give no answer, or the two differ.
+func (r *run) deliver(ctx context.Context, p *payout) error {
+	asked, began := p.taken(), r.now
+	wasWatched := r.isWatched(p.heading)
+	if !wasWatched {
+		asked = p.those((*payment).isOpen)
+	}
+	before, paymentsBefore := p.heading, snapshot(p)
+	r.markAfterReturns(p)
+	err := r.deliverAll(ctx, p, asked)
+	if err == nil && wasWatched && !r.isRecent(p.LastNews) {
+		p.LastLook = began
+	}
+	if err != nil && !client.Retryable(err) && !errors.Is(err, ErrMismatch) {
+		r.unfinished("the payout %q is not checked against the bank: %w", p.ID, err)
+		err = nil
+	}
+	if p.Format == fileFormat && p.LastLook.Equal(before.LastLook) && slices.Equal(paymentsBefore, snapshot(p)) {
 		return err
 	}
-	unknown, err = r.addressed(ctx, unknown)
-	if err != nil || len(unknown) == 0 {
-		return err
-	}
-	refusal := r.Bank.send(ctx, r.folder, unknown)
-	unknown, err = r.hear(ctx, p, unknown)
-	if len(unknown) > 0 {
-		return refusal
-	}
-	return err
+	return errors.Join(r.folder.save(p), err)
 }
 
 func snapshot(p *payout) (payments []payment) {
@@ -71,109 +51,178 @@ func snapshot(p *payout) (payments []payment) {
 	return payments
 }
 
-func describe(p *payout, m *payment) string {
-	return fmt.Sprintf("payment %s of %q, %d to %s", m.ID, p.ID, m.Amount, m.Account)
+func (r *run) deliverAll(ctx context.Context, p *payout, payments []*payment) error {
+	if len(payments) == 0 {
+		return nil
+	}
+	date, err := r.readDebit(ctx, p)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(payments, protocol.MaxTransfers) { // only a script's payout has more
+		if err := r.deliverSome(ctx, p, date, some); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// hear asks the bank about some payments, and notes what it says. It returns those that are to be sent.
-func (r *run) hear(ctx context.Context, p *payout, payments []*payment) (unknown []*payment, _ error) {
+// readDebit returns a payout's date, as dateOf does, and reads the IDs of the orders since.
+func (r *run) readDebit(ctx context.Context, p *payout) (time.Time, error) {
+	if p.isNew {
+		return p.Made, nil
+	}
+	past, err := r.Payer.PastDebit(ctx, p.ID)
+	if err != nil {
+		return time.Time{}, err
+	}
+	if past == nil {
+		return time.Time{}, r.errLostDebit(p)
+	}
+	stamp, err := r.stampOf(ctx, past)
+	if err == nil {
+		err = r.orders.reach(ctx, r.Payer.Client, past.GetEpoch())
+	}
+	if err != nil {
+		// An old epoch's files may be lost, which must not stop all pay.
+		r.unfinished("the payout %q is not checked against the orders since epoch %d: %w", p.ID, past.GetEpoch(), err)
+		return time.Time{}, nil
+	}
+	if p.LastNews.Before(stamp) {
+		p.LastNews = stamp
+	}
+	return dateOf(p.heading, stamp, r.now), nil
+}
+
+func (r *run) deliverSome(ctx context.Context, p *payout, date time.Time, payments []*payment) error {
+	known, err := r.gather(ctx, p, date, payments)
+	if err != nil {
+		return err
+	}
+	due := map[step][]*payment{}
+	apply := func(m *payment) step {
+		next := r.note(p, m, judge(known[m]))
+		due[next] = append(due[next], m)
+		return next
+	}
+	for _, m := range payments {
+		apply(m)
+	}
+	sendable, homeless, err := r.addressed(ctx, due[send])
+	if err != nil {
+		return err
+	}
+	if len(sendable) == 0 {
+		return r.giveBack(ctx, p, append(due[giveBack], homeless...))
+	}
+	refusal := r.Bank.send(ctx, r.folder, sendable)
+	words, err := r.Bank.report(ctx, r.folder, sendable)
+	if err != nil {
+		return errors.Join(refusal, err)
+	}
+	isAllTaken := true
+	for _, m := range sendable {
+		f := known[m]
+		f.bank, f.file = words[plainID(m.ID)], *m
+		known[m] = f
+		if apply(m) == send {
+			r.unfinished("%s is debited, and the bank has not taken it", describe(p, m))
+			isAllTaken = false
+		}
+	}
+	if !isAllTaken && refusal != nil {
+		r.unfinished("the payout %q is not all sent: %w", p.ID, refusal)
+	}
+	return r.giveBack(ctx, p, append(due[giveBack], homeless...))
+}
+
+// gather asks the bank, and then the record, about some payments. It leaves out no question on whose answer a step could depend.
+func (r *run) gather(ctx context.Context, p *payout, date time.Time, payments []*payment) (map[*payment]facts, error) {
 	words, err := r.Bank.report(ctx, r.folder, payments)
 	if err != nil {
 		return nil, err
 	}
-	mustKnow := r.isRecent(p.heading)
+	known := make(map[*payment]facts, len(payments))
 	for _, m := range payments {
-		w, isKnown := words[m.ID]
-		switch {
-		case isKnown:
-			r.believe(p, m, w)
-		case m.State == sent && mustKnow:
-			r.missSent(ctx, p, m)
-		case m.Doubt != "" || m.State == sent || m.State == bounced || m.State == returned:
-		default:
-			m.State = debited
-			unknown = append(unknown, m)
+		known[m] = facts{
+			record: onRecord{isDebited: true, isRecent: p.isNew || r.isRecent(date)}, bank: words[plainID(m.ID)], file: *m,
+			isScripts: p.Number == 0, vouched: r.Send.has(p, m), hasHeir: r.heirOf(m) != "",
 		}
 	}
-	return unknown, nil
-}
-
-// addressed finds the addresses that payments from a script's files or from the record lack, and returns those that can be sent.
-// One whose tag is no longer in force cannot, so it goes back to its account.
-func (r *run) addressed(ctx context.Context, payments []*payment) (sendable []*payment, _ error) {
-	inForce := sync.OnceValues(func() (map[signedBy]string, error) { return r.readAddresses(ctx) })
+	if p.isNew {
+		return known, nil
+	}
+	// Money moves only after a look-up. For any other step the list of orders will do.
+	var unclear []*payment
+	mightSend := false
 	for _, m := range payments {
-		if m.Address == "" && !address.IsTag(m.Signed) {
-			m.Address = m.Signed
-		} else if m.Address == "" {
-			texts, err := inForce()
-			if err != nil {
-				return nil, err
-			}
-			m.Address = texts[signedBy{m.Account, m.Signed}]
-		}
-		if m.Address == "" && m.Signed != "" {
-			m.State = bounced
-		} else {
-			sendable = append(sendable, m)
+		next := judge(known[m]).step
+		mightSend = mightSend || next == send
+		isListed := slices.ContainsFunc(returnIDs(p, m), func(id string) bool { return r.orders.has[id] })
+		if isListed && m.State == returned {
+			known[m] = known[m].with(itsReturn)
+		} else if isListed || next == send || next == giveBack {
+			unclear = append(unclear, m)
 		}
 	}
-	return sendable, nil
-}
-
-// signedBy is an account's address, as the record knows it.
-type signedBy struct {
-	account key
-	signed  string
-}
-
-func (r *run) readAddresses(ctx context.Context) (map[signedBy]string, error) {
-	ring, err := operator.OpenRing(ctx, r.Payer.Client, r.Payer.Key().Private)
-	if err != nil {
-		return nil, fmt.Errorf("the payments key: %w", err)
-	}
-	listed, err := r.Payer.Client.AllAccounts(ctx, &pb.ListAccountsRequest{WithAddress: true})
+	credits, err := r.creditsOf(ctx, p, unclear)
 	if err != nil {
 		return nil, err
 	}
-	byKey, texts := operator.ReadAddresses(ring, listed.GetAccounts()), map[signedBy]string{}
-	for _, a := range listed.GetAccounts() {
-		texts[signedBy{key(a.GetKey()), a.GetPayee().GetAddress()}] = byKey[string(a.GetKey())]
+	for i, m := range unclear {
+		known[m] = known[m].with(credits[i])
 	}
-	return texts, nil
+	if mightSend {
+		if err := r.repeatDebit(ctx, p); err != nil {
+			return nil, err
+		}
+	}
+	// The time is read after the bank has spoken, so that it cannot have forgotten an ID in between.
+	if err := r.readClock(ctx); err != nil {
+		return nil, err
+	}
+	for m, f := range known {
+		f.record.isDebited, f.record.isRecent = mightSend, f.record.isRecent && r.isRecent(date)
+		known[m] = f
+	}
+	return known, nil
 }
 
-// believe moves a payment on by the bank's word, unless that does not fit the debit or an earlier word.
-func (r *run) believe(p *payout, m *payment, w word) {
-	m.Doubt = doubt(m, w)
-	if m.Doubt != "" || m.State == w.state || m.State == returned {
-		return
-	}
-	m.State, p.LastNews = w.state, time.Now()
-	if m.State == sent {
-		r.Sent.add(m)
-	}
+func (f facts) with(c credit) facts {
+	f.record.credit = c
+	return f
 }
 
-func doubt(m *payment, w word) string {
+func (r *run) creditsOf(ctx context.Context, p *payout, payments []*payment) ([]credit, error) {
+	credits := make([]credit, len(payments))
+	errs := askAll(payments, func(i int, m *payment) (err error) {
+		credits[i], err = r.creditOf(ctx, p, m)
+		return err
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, fmt.Errorf("the record's returns: %w", err)
+	}
+	return credits, nil
+}
+
+// note writes a verdict into a payment, names it if need be, and returns the step that is left to take.
+func (r *run) note(p *payout, m *payment, v verdict) step {
+	if v.state != m.State {
+		m.State, p.LastNews = v.state, r.now
+		if m.State == sent {
+			r.Sent.add(m)
+		}
+	}
+	m.Doubt = ""
 	switch {
-	case w.amount != m.Amount:
-		return fmt.Sprintf("reports %d for it", w.amount)
-	case w.sendings > 1:
-		return fmt.Sprintf("reports that it was sent %d times", w.sendings)
-	case (m.State == bounced || m.State == returned || w.cameBack) && w.state != bounced:
-		return fmt.Sprintf("reports it as %s, though it was returned", w.state)
-	case m.State == sent && w.state == pending:
-		return "reports it as pending, though it was sent"
+	case v.why == "":
+		return v.step
+	case r.Settled.has(p, m):
+		m.Settled = v.why
+		return rest
+	case v.step == dispute:
+		m.Doubt = v.why
 	}
-	return ""
-}
-
-// missSent is for a sent payment that the bank does not report. It is never sent again, as a bank that has forgotten its ID would pay twice.
-func (r *run) missSent(ctx context.Context, p *payout, m *payment) {
-	if p.Number == 0 && r.scriptReturned(ctx, p, m) {
-		m.State = returned
-		return
-	}
-	r.unfinished("%s was sent, and the bank no longer reports it: have its program say sent or returned, or give a shorter --watch", describe(p, m))
+	r.unfinished("%s: the bank %s", describe(p, m), v.why)
+	return rest
 }

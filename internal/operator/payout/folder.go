@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -19,7 +20,7 @@ import (
 )
 
 const (
-	fileFormat = 1
+	fileFormat = 2
 	fileSuffix = ".payout"
 	// caughtUpFile has the last time at which all that could be paid was in some payout.
 	caughtUpFile = "caught-up"
@@ -65,7 +66,7 @@ func (f folder) headings() (all []heading, _ error) {
 func (f folder) load(h heading) (*payout, error) { return readPayout(f.pathOf(h), true) }
 
 func readPayout(path string, withPayments bool) (*payout, error) {
-	file, err := os.Open(path)
+	file, err := open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -74,8 +75,11 @@ func readPayout(path string, withPayments bool) (*payout, error) {
 	if err := lines.Decode(&p.heading); err != nil {
 		return nil, errDamaged(path, err)
 	}
-	if p.Format != fileFormat {
-		return nil, fmt.Errorf("%s has format %d, and this program reads format %d", path, p.Format, fileFormat)
+	if p.Format < 1 || p.Format > fileFormat {
+		return nil, fmt.Errorf("%s has format %d, and this program reads formats 1 to %d", path, p.Format, fileFormat)
+	}
+	if p.Format == 1 {
+		p.LastLook = time.Time{} // a machine's wrong clock may have ended the watch
 	}
 	for withPayments && len(p.payments) < p.Rows {
 		m := new(payment)
@@ -90,14 +94,36 @@ func readPayout(path string, withPayments bool) (*payout, error) {
 	return p, nil
 }
 
+// open follows no link that root must not.
+func open(path string) (*os.File, error) {
+	target, err := disk.Target(path)
+	if err != nil {
+		return nil, err
+	}
+	return os.Open(target)
+}
+
+// readIfThere returns nil for a file that does not exist.
+func readIfThere(path string) ([]byte, error) {
+	file, err := open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
 func errDamaged(path string, err error) error {
-	return fmt.Errorf("%s is damaged, so put back a copy of it, however old: %w", path, err)
+	return fmt.Errorf("%s is damaged, so put back a copy of it, or move it away and run this once with --reconcile: %w", path, err)
 }
 
 // save replaces a payout's file, atomically and durably.
 func (f folder) save(p *payout) error {
 	p.Format, p.Rows = fileFormat, len(p.payments)
-	p.Finished = p.Debited && !slices.ContainsFunc(p.payments, (*payment).isOpen)
+	p.Finished = p.Debited && p.Unreadable == "" && !slices.ContainsFunc(p.payments, (*payment).isOpen)
 	var text bytes.Buffer
 	lines := json.NewEncoder(&text)
 	err := lines.Encode(p.heading)
@@ -110,10 +136,28 @@ func (f folder) save(p *payout) error {
 	return disk.Replace(f.pathOf(p.heading), text.Bytes(), fileMode)
 }
 
+// setAside keeps a payout's file under a name that no run reads.
+func (f folder) setAside(h heading) (path string, _ error) {
+	name := fmt.Sprintf("%s.planned-%d", filepath.Base(f.pathOf(h)), h.Made.UnixMilli())
+	return f.path(name), disk.RenameBeside(f.pathOf(h), name)
+}
+
+// dueSince returns the time since which some money has waited that could have been paid.
+func (f folder) dueSince() (time.Time, error) {
+	since, err := f.caughtUp()
+	all, unread := f.headings()
+	for _, h := range all {
+		if !h.Finished && h.Made.Before(since) {
+			since = h.Made
+		}
+	}
+	return since, cmp.Or(err, unread)
+}
+
 // caughtUp returns the time in caughtUpFile. A new folder starts with the present.
 func (f folder) caughtUp() (at time.Time, _ error) {
-	text, err := os.ReadFile(f.path(caughtUpFile))
-	if errors.Is(err, fs.ErrNotExist) {
+	text, err := readIfThere(f.path(caughtUpFile))
+	if err == nil && text == nil {
 		at = time.Now()
 		return at, f.setCaughtUp(at)
 	}

@@ -2,7 +2,8 @@
 //
 // A payout is one debit on the record, and one payment at the bank for each of its rows. It has a file, which is
 // written before the debit is ordered. Every later step can be repeated, since the record and the bank each know
-// their IDs. So a run can be killed anywhere, and the next goes on from the files. journal/payouts-run.md has the reasons.
+// their IDs. Those two decide what is sent, by the rule in rule.go. A file may be old, so what it remembers can hold
+// a payment back, and never makes one. journal/payouts-run.md and journal/payouts-rule.md have the reasons.
 package payout
 
 import (
@@ -16,7 +17,7 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// state says how far a payment has come.
+// state says how far a payment had come when its file was written.
 type state string
 
 const (
@@ -42,8 +43,12 @@ type payment struct {
 	Signed  string `json:"signed,omitempty"`
 	Address string `json:"address,omitempty"`
 	State   state  `json:"state"`
-	// Doubt says how the bank's last report differed from the debit, if it did.
+	// Doubt says how the bank's last word on it differed from the record or from an earlier word, if it did.
 	Doubt string `json:"doubt,omitempty"`
+	// Settled is the doubt that the operator has settled by hand, if any.
+	Settled string `json:"settled,omitempty"`
+	// AfterReturn is set if the account's previous payment has come back.
+	AfterReturn bool `json:"after_return,omitempty"`
 	// ReturnedTo is the account that the operator has chosen for the return, if any.
 	ReturnedTo string `json:"returned_to,omitempty"`
 }
@@ -66,7 +71,7 @@ func (k *key) UnmarshalText(text []byte) error {
 
 // isOpen reports whether a later run has work to do for the payment.
 func (m *payment) isOpen() bool {
-	return m.Doubt != "" || m.State != short && m.State != sent && m.State != returned
+	return m.Doubt != "" || m.Settled == "" && m.State != short && m.State != sent && m.State != returned
 }
 
 // heading is all of a payout but its payments. It is the first line of the file, so that a run need read no more of an old one.
@@ -75,16 +80,19 @@ type heading struct {
 	// ID is the debit's.
 	ID string `json:"id"`
 	// Number counts from 1. A payout that was taken over from a script has none.
-	Number uint64    `json:"number,omitempty"`
-	Made   time.Time `json:"made"`
+	Number uint64 `json:"number,omitempty"`
+	// Salt is the ID of the network for which it was planned. The debit and each payment's ID cover it. Format 1 has none.
+	Salt []byte `json:"salt,omitempty"`
+	// Made is no later than any call that can have sent a payment, unless Undated is set. From format 2 on, all times are the record's.
+	Made    time.Time `json:"made"`
+	Undated bool      `json:"undated,omitempty"`
 	// Rows is how many payments follow.
 	Rows int `json:"rows"`
 	// Debited is set once it is known which rows the debit took. Network is the last that is known to have that debit.
 	Debited bool   `json:"debited"`
 	Network string `json:"network,omitempty"`
-	// ReturnedBefore is the number of the first payout that is debited after all of this one's returns, or 0 if it has none.
-	// A record that has that debit has those returns.
-	ReturnedBefore uint64 `json:"returned_before,omitempty"`
+	// Unreadable says why the record's debit under this ID gave no payments, until the operator has settled it.
+	Unreadable string `json:"unreadable,omitempty"`
 	// GuessedID is set if only the name of a script's file says what the debit's ID was.
 	GuessedID bool `json:"guessed_id,omitempty"`
 	// LastNews is when the bank last said something new of a payment, and LastLook when it was asked about all once the watch was over.
@@ -97,21 +105,26 @@ type heading struct {
 type payout struct {
 	heading
 	payments []*payment
+	// isNew is set if this run has planned it, and the record then took its debit for the first time.
+	isNew bool
 }
 
 // numberedID is the ID of a payout's debit. Since the numbers have no gaps, the record shows whether a folder lacks the last ones.
 func numberedID(number uint64) string { return fmt.Sprint("payouts run ", number) }
 
 // newPayout takes what each row's address stands for, by key.
-func newPayout(number uint64, rows []csvfile.Amount, addresses map[string]string, now time.Time) *payout {
+func newPayout(number uint64, salt []byte, rows []csvfile.Amount, addresses map[string]string, now time.Time) *payout {
 	// Many banks take IDs of up to 35 characters.
 	const idBytes = 16
-	p := &payout{heading: heading{ID: numberedID(number), Number: number, Made: now}}
+	p := &payout{heading: heading{ID: numberedID(number), Number: number, Salt: salt, Made: now}}
 	for _, row := range rows {
 		// The record alone gives the same ID again, should the folder be lost.
-		id := canon.New("payment").Text(p.ID).Bytes(row.Key).Uint(row.Amount).Text(row.Address).Sum()
+		id := canon.New("payment").Text(p.ID).Bytes(row.Key).Uint(row.Amount).Text(row.Address)
+		if salt != nil {
+			id = id.Bytes(salt)
+		}
 		p.payments = append(p.payments, &payment{
-			ID: hex.EncodeToString(id[:idBytes]), Account: key(row.Key), Amount: row.Amount,
+			ID: hex.EncodeToString(id.Sum()[:idBytes]), Account: key(row.Key), Amount: row.Amount,
 			Signed: row.Address, Address: addresses[string(row.Key)], State: planned,
 		})
 	}
@@ -137,4 +150,8 @@ func rowsOf(payments []*payment) (rows []csvfile.Amount) {
 		rows = append(rows, csvfile.Amount{Key: m.Account[:], Amount: m.Amount, Address: m.Signed, Earnings: m.Signed == ""})
 	}
 	return rows
+}
+
+func describe(p *payout, m *payment) string {
+	return fmt.Sprintf("payment %s of %q, %d to %s", m.ID, p.ID, m.Amount, m.Account)
 }

@@ -16,97 +16,117 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
-// returnsAtOnce is how many credits are on their way at once. Each is an order of its own, so that its ID follows from the payment alone.
-const returnsAtOnce = 64
+// callsAtOnce is how many credits or look-ups are on their way at once. Each credit is an order of its own, so that its ID follows from the payment alone.
+const callsAtOnce = 64
 
 var errNoReturner = errors.New("give --bounce-key, with a key that may reward")
 
-// giveBack credits each bounced payment to its account's earnings, once. It fails only if the folder does.
-func (r *run) giveBack(ctx context.Context, p *payout) error {
-	payments := p.those(func(m *payment) bool { return m.State == bounced && m.Doubt == "" })
-	if len(payments) == 0 {
-		return nil
-	}
-	errs := r.creditAll(ctx, p, payments, r.credit)
+// giveBack credits each payment to its account's earnings, once. It fails only if the keepers give no answer.
+func (r *run) giveBack(ctx context.Context, p *payout, payments []*payment) (noAnswer error) {
+	errs := askAll(payments, func(_ int, m *payment) error { return r.credit(ctx, p, m) })
 	for i, m := range payments {
-		if errs[i] != nil {
-			r.failed(errs[i], "%s has come back, and is not credited", describe(p, m))
-			continue
+		switch err := errs[i]; {
+		case client.Retryable(err):
+			noAnswer = err
+		case err != nil:
+			r.unfinished("%s is to go back to its account, and is not credited: %w", describe(p, m), err)
+		default:
+			m.State, m.ReturnedTo, p.LastNews = returned, r.heirOf(m), r.now
+			r.Returned.add(m)
+			if m.AfterReturn {
+				r.Bouncing = append(r.Bouncing, describe(p, m))
+			}
 		}
-		m.State, m.ReturnedTo = returned, cmp.Or(r.ReturnTo[m.ID], m.ReturnedTo)
-		r.Returned.add(m)
-		p.ReturnedBefore = r.last + 1
 	}
-	return r.folder.save(p)
+	return noAnswer
 }
 
-// creditAll returns the outcome of each payment's credit.
-func (r *run) creditAll(ctx context.Context, p *payout, payments []*payment, credit func(context.Context, *payout, *payment) error) []error {
+// askAll returns the outcome of a call to the record for each payment. Once one has got no answer, the rest get its error, as each would wait as long.
+func askAll(payments []*payment, ask func(int, *payment) error) []error {
 	errs := make([]error, len(payments))
-	var keepersAway atomic.Bool
-	keepersAway.Store(r.keepersAway)
-	var credits errgroup.Group
-	credits.SetLimit(returnsAtOnce)
+	var noAnswer atomic.Pointer[error]
+	var calls errgroup.Group
+	calls.SetLimit(callsAtOnce)
 	for i, m := range payments {
-		credits.Go(func() error {
-			errs[i] = errKeepersAway
-			if !keepersAway.Load() {
-				errs[i] = credit(ctx, p, m)
+		calls.Go(func() error {
+			if earlier := noAnswer.Load(); earlier != nil {
+				errs[i] = *earlier
+				return nil
 			}
+			errs[i] = ask(i, m)
 			if client.Retryable(errs[i]) {
-				keepersAway.Store(true)
+				noAnswer.Store(&errs[i])
 			}
 			return nil
 		})
 	}
-	_ = credits.Wait() // errs has each outcome
+	_ = calls.Wait() // errs has each outcome
 	return errs
 }
 
-// creditIfLost is credit for a payment that was returned before. A repeat could fail, as the account that got it may have closed.
-func (r *run) creditIfLost(ctx context.Context, p *payout, m *payment) error {
-	id, err := r.creditID(ctx, p, m)
-	if err != nil {
-		return err
-	}
-	now, err := r.Payer.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
-	if err != nil || now.GetOrder() != nil {
-		return err
-	}
-	return r.credit(ctx, p, m)
+// heirOf returns the account that the operator has chosen for a payment's return, if any.
+func (r *run) heirOf(m *payment) string { return cmp.Or(r.ReturnTo[m.ID], m.ReturnedTo) }
+
+func returnRows(m *payment, to csvfile.Amount) []csvfile.Amount {
+	to.Amount, to.Earnings = m.Amount, true
+	return []csvfile.Amount{to}
 }
 
 func (r *run) credit(ctx context.Context, p *payout, m *payment) error {
 	if r.Returner == nil {
 		return errNoReturner
 	}
-	id, err := r.creditID(ctx, p, m)
-	if err != nil {
-		return err
-	}
 	give := func(to csvfile.Amount) error {
-		to.Amount, to.Earnings = m.Amount, true
-		_, err := r.Returner.Transfer(ctx, id, []csvfile.Amount{to}, operator.Credit)
+		_, err := r.Returner.Transfer(ctx, returnIDs(p, m)[0], returnRows(m, to), operator.Credit)
 		return err
 	}
-	if chosen := cmp.Or(r.ReturnTo[m.ID], m.ReturnedTo); chosen != "" {
-		return give(csvfile.Amount{Name: chosen})
+	if heir := r.heirOf(m); heir != "" {
+		return give(csvfile.Amount{Name: heir})
 	}
 	refusal := give(csvfile.Amount{Key: m.Account[:]})
 	if refusal == nil || client.Retryable(refusal) {
 		return refusal
 	}
 	// The account may have become a machine, which is credited only under its name.
-	answer, err := r.Payer.Client.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: m.Account.String()})
-	switch a := answer.GetAccount(); {
-	case client.Retryable(err):
+	switch machine, err := r.machineOf(ctx, m); {
+	case err != nil:
 		return err
-	case len(a.GetOwner()) == 0:
+	case machine == nil:
 		return refusal
-	case a.GetName() == "" || strings.Contains(a.GetName(), "/"):
+	case machine.GetName() == "" || strings.Contains(machine.GetName(), "/"):
 		// Only a name from the operator shows that it has approved the adoption. A thief can adopt the key of a closed account.
-		return fmt.Errorf("it has become a machine of owner %x: ask the host whom to pay, and give --return-to %s=ACCOUNT", a.GetOwner(), m.ID)
+		return fmt.Errorf("it has become a machine of owner %x: ask the host whom to pay, and give --return-to %s=ACCOUNT", machine.GetOwner(), m.ID)
 	default:
-		return give(csvfile.Amount{Name: a.GetName()})
+		return give(csvfile.Amount{Name: machine.GetName()})
+	}
+}
+
+// machineOf returns a payment's account if that has an owner now.
+func (r *run) machineOf(ctx context.Context, m *payment) (*pb.Account, error) {
+	answer, err := r.Payer.Client.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: m.Account.String()})
+	if client.Retryable(err) {
+		return nil, err
+	}
+	if len(answer.GetAccount().GetOwner()) == 0 {
+		return nil, nil
+	}
+	return answer.GetAccount(), nil
+}
+
+// markAfterReturns marks the payments that follow a return to the same account.
+func (r *run) markAfterReturns(p *payout) {
+	for _, m := range p.payments {
+		m.AfterReturn = m.AfterReturn || r.cameBack[m.Account]
+	}
+}
+
+// rememberReturns notes for which accounts the latest payment has come back.
+func (r *run) rememberReturns(p *payout) {
+	for _, m := range p.taken() {
+		if m.State == returned || m.State == bounced {
+			r.cameBack[m.Account] = true
+		} else {
+			delete(r.cameBack, m.Account)
+		}
 	}
 }

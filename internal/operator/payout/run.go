@@ -3,12 +3,10 @@ package payout
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/protocol"
@@ -24,10 +22,12 @@ type Config struct {
 	Returner *operator.Operator
 	// Least is the smallest amount that is paid.
 	Least uint64
-	// Watch is for how long the bank is asked whether a sent payment has come back.
+	// Watch is for how long the bank must know an ID, and is asked whether a sent payment has come back.
 	Watch time.Duration
-	// ReturnTo has, by the ID of a payment, the account that gets it if it comes back. None says that the script has credited it.
+	// ReturnTo has, by the ID of a payment, the account that gets it if it comes back.
 	ReturnTo map[string]string
+	// Of the payments that a run would name, Send has those that the bank never made, and Settled those that need nothing more.
+	Send, Settled Choice
 	// Reconcile lets the run debit again what the record has lost, and take from the record what the folder has lost.
 	Reconcile bool
 }
@@ -53,8 +53,10 @@ type Report struct {
 	Withheld operator.Payable
 	// Unfinished says of each debit that is neither sent, pending nor returned why that is so.
 	Unfinished []error
-	// Stopped is why the run left the record alone from some point on, or made no new payout.
+	// Stopped is why the run made no new payout.
 	Stopped error
+	// Bouncing describes each payment that this run has credited back, if the account's previous one came back too.
+	Bouncing []string
 	// Notes are for the operator to read, and need no action.
 	Notes []string
 	// DueSince is the time since which some money has waited that could have been paid.
@@ -69,94 +71,79 @@ type run struct {
 	Report
 	folder  folder
 	network string
+	// now is the record's time, as it was last read.
+	now time.Time
+	// headings are those of the folder's payouts, without any that this run has planned.
+	headings []heading
+	orders   orderIDs
+	// cameBack has the accounts whose latest payment has come back, among the payouts that this run has been through.
+	cameBack map[key]bool
 	// last is the highest number of a payout.
 	last uint64
 	// hasPlan is set while a numbered payout waits for its debit. A new one would list the same amounts.
 	hasPlan bool
-	// keepersAway is set once they have given no answer, since each further call would wait as long.
-	keepersAway bool
 }
+
+// runLock is the file that lets one run at a time have a folder.
+const runLock = "lock"
 
 // Run finishes all earlier payouts as far as it can, and then pays what is due. An error means that it could not go through the folder.
 func Run(ctx context.Context, config Config) (Report, error) {
-	lock, err := disk.LockContext(ctx, config.Dir)
+	lock, err := disk.LockInside(ctx, config.Dir, runLock)
 	if err != nil {
 		return Report{}, err
 	}
 	defer lock.Close()
-	r := &run{Config: config, folder: folder(config.Dir), network: fmt.Sprintf("%x", protocol.NetworkID(config.Payer.Client.Network()))}
+	r := &run{Config: config, folder: folder(config.Dir), network: fmt.Sprintf("%x", protocol.NetworkID(config.Payer.Client.Network())), cameBack: map[key]bool{}}
 	err = r.pass(ctx)
-	return r.Report, cmp.Or(ctx.Err(), err)
+	since, unread := r.folder.dueSince()
+	r.DueSince = since
+	return r.Report, cmp.Or(ctx.Err(), err, unread)
 }
 
-func (r *run) pass(ctx context.Context) error {
-	caughtUp, err := r.folder.caughtUp()
-	if err != nil {
+func (r *run) pass(ctx context.Context) (err error) {
+	if err := r.nameScriptsFiles(); err != nil {
 		return err
 	}
-	defer func() { r.noteDue(caughtUp) }()
-	if err := r.takeOver(); err != nil {
+	if r.headings, err = r.folder.headings(); err != nil {
+		return err
+	}
+	if err := r.readClock(ctx); err != nil {
 		return err
 	}
 	if err := r.alignWithRecord(ctx); err != nil {
 		return err
 	}
+	if r.headings, err = r.folder.headings(); err != nil {
+		return err
+	}
 	if err := r.finishEarlier(ctx); err != nil {
 		return err
 	}
-	began := time.Now()
-	hasAll, err := r.payWhatIsDue(ctx)
-	if err == nil && hasAll {
-		caughtUp = began
-		err = r.folder.setCaughtUp(caughtUp)
+	return r.payWhatIsDue(ctx)
+}
+
+func (r *run) nameScriptsFiles() error {
+	names, err := r.folder.scriptsPayouts()
+	for _, name := range names {
+		r.unfinished("no run pays the files %s.*: run `assay payouts take-over` if the script of version 6 made them, or else move them out of the folder", r.folder.path(name))
 	}
 	return err
-}
-
-func (r *run) noteDue(since time.Time) {
-	if r.DueSince.IsZero() || since.Before(r.DueSince) {
-		r.DueSince = since
-	}
-}
-
-// stop notes why no new payout can begin.
-func (r *run) stop(err error) {
-	r.keepersAway = r.keepersAway || client.Retryable(err)
-	r.Stopped = cmp.Or(r.Stopped, err)
 }
 
 func (r *run) unfinished(format string, args ...any) {
 	r.Unfinished = append(r.Unfinished, fmt.Errorf(format, args...))
 }
 
-// failed notes a call to the record that has left a payout unfinished.
-func (r *run) failed(err error, format string, args ...any) {
-	if client.Retryable(err) || errors.Is(err, errKeepersAway) {
-		r.stop(err)
-		return
-	}
-	r.unfinished(format+": %w", append(args, err)...)
-}
-
-// isRecent reports whether the bank must still know all of a payout's payments.
-func (r *run) isRecent(h heading) bool { return time.Since(h.LastNews) < r.Watch }
-
-// isWatched also holds for one last look afterwards, since a payment may have come back between two runs.
-func (r *run) isWatched(h heading) bool { return h.LastLook.Before(h.LastNews.Add(r.Watch)) }
-
 func (r *run) finishEarlier(ctx context.Context) error {
-	all, err := r.folder.headings()
-	if err != nil {
-		return err
-	}
-	for _, h := range all {
+	for _, h := range r.headings {
 		if h.Finished && !r.isWatched(h) {
 			continue
 		}
 		p, err := r.folder.load(h)
 		if err != nil {
 			r.unfinished("%w", err)
-			r.noteDue(h.Made)
+			r.hasPlan = r.hasPlan || !h.Debited
 			continue
 		}
 		if err := r.finish(ctx, p); err != nil {
@@ -166,59 +153,75 @@ func (r *run) finishEarlier(ctx context.Context) error {
 	return nil
 }
 
-// payWhatIsDue makes new payouts. It reports whether they have all that the operator could pay.
-func (r *run) payWhatIsDue(ctx context.Context) (hasAll bool, _ error) {
-	if r.Stopped != nil || r.hasPlan {
-		return false, nil
+// payWhatIsDue makes new payouts.
+func (r *run) payWhatIsDue(ctx context.Context) error {
+	if r.hasPlan {
+		return nil
 	}
-	// Funds are better left with their owners than debited while the bank is away.
-	if _, err := r.Bank.report(ctx, r.folder, nil); err != nil {
-		r.stop(err)
-		return false, nil
-	}
-	due, err := operator.PayableBy(ctx, r.Payer.Client, r.Payer.Key(), r.Least)
+	began := r.now
+	due, err := r.listDue(ctx)
 	if err != nil {
-		r.stop(err)
-		return false, nil
+		r.Stopped = err
+		return nil
 	}
 	r.Withheld = due
 	for rows := range slices.Chunk(due.Rows, protocol.MaxTransfers) {
-		p := newPayout(r.last+1, rows, due.Addresses, time.Now())
+		if err := r.readClock(ctx); err != nil {
+			return err
+		}
+		p := newPayout(r.last+1, protocol.NetworkID(r.Payer.Client.Network()), rows, due.Addresses, r.now)
+		p.isNew = true
 		if err := r.folder.save(p); err != nil {
-			return false, err
+			return err
 		}
 		r.last++
 		if err := r.finish(ctx, p); err != nil || !p.Debited {
-			return false, err
+			return err
 		}
 	}
-	return due.OverLimit.Amount == 0, nil
+	if due.OverLimit.Amount > 0 {
+		return nil
+	}
+	return r.folder.setCaughtUp(began)
 }
 
-// finish takes a payout as far as it can go now. It fails only if the folder does.
+func (r *run) listDue(ctx context.Context) (operator.Payable, error) {
+	if err := r.Payer.CheckPayout(ctx); err != nil {
+		return operator.Payable{}, err
+	}
+	// Funds are better left with their owners than debited while the bank is away.
+	if _, err := r.Bank.report(ctx, r.folder, nil); err != nil {
+		return operator.Payable{}, err
+	}
+	return operator.PayableBy(ctx, r.Payer.Client, r.Payer.Key(), r.Least)
+}
+
+// finish takes a payout as far as it can go now. It fails only if the folder does, or the keepers give no answer.
 func (r *run) finish(ctx context.Context, p *payout) error {
+	if p.Unreadable != "" {
+		return r.nameUnreadable(p)
+	}
 	if !p.Debited {
-		if err := r.debit(ctx, p); err != nil {
-			return err
+		if err := r.debit(ctx, p); err != nil || !p.Debited {
+			return cmp.Or(err, ctx.Err())
 		}
 	}
-	if p.Debited {
-		if err := r.deliver(ctx, p); err != nil {
-			return err
-		}
-		if err := r.giveBack(ctx, p); err != nil {
-			return err
-		}
+	if err := r.deliver(ctx, p); err != nil {
+		return err
 	}
-	r.Pending.add(p.in(pending)...)
-	if !p.Finished {
-		r.noteDue(p.Made)
-	}
+	r.rememberReturns(p)
+	r.Pending.add(p.those(func(m *payment) bool { return m.State == pending && m.isOpen() })...)
 	if taken := len(p.taken()); taken > 0 {
 		r.ReturnedRatio = float64(len(p.in(bounced, returned))) / float64(taken)
 	}
 	return ctx.Err()
 }
 
-// errKeepersAway stands for the error of a call that is not made.
-var errKeepersAway = errors.New("the keepers have given no answer")
+func (r *run) nameUnreadable(p *payout) error {
+	if !r.Settled.hasPayout(p.heading) {
+		r.unfinished("the payout %q %s. Then give --settled %d", p.ID, p.Unreadable, p.Number)
+		return nil
+	}
+	p.Unreadable = ""
+	return r.folder.save(p)
+}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,10 +13,8 @@ import (
 	"slices"
 	"strings"
 
-	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/storage/disk"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -32,9 +29,30 @@ const (
 	takenSuffix = ".csv.taken-over"
 )
 
-// takeOver gives each of the script's payouts a file of its own. A name with a slash has put some in folders.
-func (r *run) takeOver() error {
-	return fs.WalkDir(os.DirFS(r.Dir), ".", func(file string, entry fs.DirEntry, err error) error {
+// TakeOver gives each of the script's payouts in a folder a file of its own, and returns the paths of their lists.
+// The files of a payout by hand look the same, so only the operator can say that they are the script's.
+func TakeOver(ctx context.Context, dir string) (taken []string, _ error) {
+	f := folder(dir)
+	lock, err := disk.LockInside(ctx, dir, runLock)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	names, err := f.scriptsPayouts()
+	for _, name := range names {
+		list := f.path(name + listSuffix)
+		if failure := f.takeOver(name); failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s cannot be taken over: %w", list, failure))
+		} else {
+			taken = append(taken, list)
+		}
+	}
+	return taken, err
+}
+
+// scriptsPayouts returns the name of each list or receipt that is not taken over. A name with a slash has put some in folders.
+func (f folder) scriptsPayouts() (names []string, _ error) {
+	err := fs.WalkDir(os.DirFS(string(f)), ".", func(file string, entry fs.DirEntry, err error) error {
 		if entry != nil && entry.Name() == "lost+found" {
 			return fs.SkipDir
 		}
@@ -42,41 +60,38 @@ func (r *run) takeOver() error {
 			return err
 		}
 		if name, isList := strings.CutSuffix(file, listSuffix); isList {
-			return r.takeOverOne(name)
+			names = append(names, name)
 		}
-		if name, isReceipt := strings.CutSuffix(file, receiptSuffix); isReceipt && !r.has(name+listSuffix) && !r.has(name+takenSuffix) {
-			r.unfinished("%s cannot be checked without %s", r.folder.path(file), name+listSuffix)
+		if name, isReceipt := strings.CutSuffix(file, receiptSuffix); isReceipt && !f.has(name+listSuffix) && !f.has(name+takenSuffix) {
+			names = append(names, name)
 		}
 		return nil
 	})
+	return names, err
 }
 
-func (r *run) has(name string) bool {
-	_, err := os.Stat(r.folder.path(name))
+func (f folder) has(name string) bool {
+	_, err := os.Stat(f.path(name))
 	return err == nil
 }
 
-func (r *run) takeOverOne(name string) error {
-	list := r.folder.path(name + listSuffix)
-	p, err := readScripts(r.folder.path(name), name)
+func (f folder) takeOver(name string) error {
+	p, err := readScripts(f.path(name), name)
 	if err != nil {
-		r.unfinished("%s cannot be taken over: %w", list, err)
-		return nil
-	}
-	// A run may have been killed between the next two steps.
-	switch earlier, err := r.folder.load(p.heading); {
-	case errors.Is(err, fs.ErrNotExist):
-		if err := r.folder.save(p); err != nil {
-			return err
-		}
-	case err != nil:
 		return err
-	case !slices.EqualFunc(earlier.payments, p.payments, func(a, b *payment) bool { return a.ID == b.ID && a.Amount == b.Amount }):
-		r.unfinished("%s cannot be taken over, as %s has other rows under its ID", list, r.folder.pathOf(p.heading))
-		return nil
 	}
-	r.Notes = append(r.Notes, fmt.Sprintf("Took over %s.", list))
-	return disk.RenameBeside(list, filepath.Base(name+takenSuffix))
+	// The command may have been killed between the next two steps.
+	earlier, err := f.load(p.heading)
+	if errors.Is(err, fs.ErrNotExist) {
+		earlier, err = p, f.save(p)
+	}
+	if err != nil {
+		return err
+	}
+	if !slices.EqualFunc(earlier.payments, p.payments, func(a, b *payment) bool { return a.ID == b.ID && a.Amount == b.Amount }) {
+		return fmt.Errorf("%s has other rows under its ID", f.pathOf(p.heading))
+	}
+	return disk.RenameBeside(f.path(name+listSuffix), filepath.Base(name+takenSuffix))
 }
 
 // readScripts reads the files whose paths begin with stem.
@@ -141,59 +156,12 @@ func readProgress(p *payout, stem string) error {
 	return nil
 }
 
-// readIfThere returns nil for a file that does not exist.
-func readIfThere(path string) ([]byte, error) {
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return text, err
+// scriptsCreditID is the ID under which the script of version 6 returned a payment. It left any folders out of the name.
+func scriptsCreditID(p *payout, m *payment) string {
+	return fmt.Sprintf("%s-%s", path.Base(p.ID), m.Account)
 }
 
-// scriptsCredit returns the ID under which the script would have returned a payment, if the record has that credit.
-// The script left any folders out of the name, so the credit may be another payout's. It then also returns errWhoseCredit.
-func (r *run) scriptsCredit(ctx context.Context, p *payout, m *payment) (id string, _ error) {
-	id = fmt.Sprintf("%s-%s", path.Base(p.ID), m.Account)
-	now, err := r.Payer.Client.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: id})
-	if err != nil || now.GetOrder() == nil {
-		return "", err
-	}
-	all, err := r.folder.headings()
-	isNamesake := func(h heading) bool { return h.Number == 0 && h.ID != p.ID && path.Base(h.ID) == path.Base(p.ID) }
-	if slices.ContainsFunc(all, isNamesake) {
-		return id, errWhoseCredit
-	}
-	return id, err
-}
-
-var errWhoseCredit = errors.New("may be that of another payout whose name ends alike")
-
-// scriptReturned reports whether the script's mark on a payment is known to stand for a return.
-func (r *run) scriptReturned(ctx context.Context, p *payout, m *payment) bool {
-	if r.keepersAway {
-		return false
-	}
-	id, err := r.scriptsCredit(ctx, p, m)
-	if client.Retryable(err) {
-		r.stop(err)
-	}
-	return id != "" && err == nil
-}
-
-// creditID returns the ID of the credit that returns a payment.
-func (r *run) creditID(ctx context.Context, p *payout, m *payment) (string, error) {
-	if p.Number > 0 {
-		return m.ID, nil
-	}
-	id, err := r.scriptsCredit(ctx, p, m)
-	if !errors.Is(err, errWhoseCredit) {
-		return cmp.Or(id, m.ID), err
-	}
-	switch chosen, hasChosen := r.ReturnTo[m.ID]; {
-	case chosen != "" || m.ReturnedTo != "":
-		return fmt.Sprintf("return %x", sha256.Sum256([]byte(m.ID))), nil // m.ID itself may be the script's
-	case hasChosen || m.State == returned:
-		return id, nil
-	}
-	return "", fmt.Errorf("the script's credit %q %w: give --return-to %[3]s= if it is this payment's, or else --return-to %[3]s=%s", id, err, m.ID, m.Account)
+// hasNamesake reports whether the script's credits for a payout have the same IDs as those for another.
+func hasNamesake(p *payout, all []heading) bool {
+	return slices.ContainsFunc(all, func(h heading) bool { return h.Number == 0 && h.ID != p.ID && path.Base(h.ID) == path.Base(p.ID) })
 }

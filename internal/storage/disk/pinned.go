@@ -174,13 +174,27 @@ func (p Pinned) mkdir(path string) error {
 }
 
 // Lock is [LockContext] for this folder.
-func (p Pinned) Lock(ctx context.Context) (io.Closer, error) { return awaitLock(ctx, p.tryLock) }
+func (p Pinned) Lock(ctx context.Context) (io.Closer, error) {
+	return awaitLock(ctx, func() (io.Closer, error) { return p.tryLock(lockFile) })
+}
 
-func (p Pinned) tryLock() (io.Closer, error) {
-	if p.hosted != nil {
-		p.hosted.touch(p.at(lockFile))
+// LockInside is [LockAs] that follows no link out of the folder. A process that inherits the file holds the lock too.
+func LockInside(ctx context.Context, path, name string) (*os.File, error) {
+	folder, err := pinFolder(path, true)
+	if err != nil {
+		return nil, err
 	}
-	file, err := p.root.OpenFile(p.at(lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	defer folder.Close()
+	lock, err := awaitLock(ctx, func() (io.Closer, error) { return folder.tryLock(name) })
+	file, _ := lock.(*os.File)
+	return file, err
+}
+
+func (p Pinned) tryLock(name string) (io.Closer, error) {
+	if p.hosted != nil {
+		p.hosted.touch(p.at(name))
+	}
+	file, err := p.root.OpenFile(p.at(name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, p.named(err)
 	}

@@ -1,0 +1,107 @@
+package payout
+
+import (
+	"fmt"
+	"iter"
+	"strings"
+	"testing"
+)
+
+const amount = 100
+
+// bankWords has each kind of report on a payment.
+var bankWords = map[string]*word{
+	"nothing":             nil,
+	"pending":             {state: pending, amount: amount},
+	"sent":                {state: sent, amount: amount, sendings: 1},
+	"returned":            {state: bounced, amount: amount, cameBack: true},
+	"sent, then returned": {state: bounced, amount: amount, sendings: 1, cameBack: true},
+	"returned, then sent": {state: sent, amount: amount, sendings: 1, cameBack: true},
+	"sent twice":          {state: sent, amount: amount, sendings: 2},
+	"another amount":      {state: bounced, amount: amount - 1, cameBack: true},
+}
+
+// everyCase yields each state of the record, the bank and the folder, with each word of the operator's.
+func everyCase() iter.Seq2[string, facts] {
+	return func(yield func(string, facts) bool) {
+		for said, w := range bankWords {
+			for _, was := range []state{debited, pending, sent, bounced, returned} {
+				for _, c := range []credit{noCredit, itsReturn, otherCredit} {
+					for bits := range 1 << 7 {
+						is := func(bit int) bool { return bits>>bit&1 == 1 }
+						f := facts{
+							record: onRecord{isDebited: is(0), isRecent: is(1), credit: c}, bank: w, file: payment{Amount: amount, State: was},
+							isScripts: is(2), vouched: is(3), hasHeir: is(4),
+						}
+						if is(5) {
+							f.file.Doubt = "an earlier doubt"
+						}
+						if is(6) {
+							f.file.Settled = "a doubt that was settled"
+						}
+						if !yield(fmt.Sprintf("the bank says %s of %+v", said, f), f) {
+							return
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestTheRuleHoldsInEveryStateOfRecordBankAndFolder(t *testing.T) {
+	for what, f := range everyCase() {
+		v, was := judge(f), f.file.State
+		isUntouched := was == debited && f.file.Doubt == "" && f.file.Settled == ""
+		isUnpaid := f.record.isDebited && f.bank == nil && f.record.credit != itsReturn
+		isSurelyUnpaid := isUnpaid && f.record.isRecent && f.record.credit == noCredit
+		saysReturned := f.bank != nil && f.bank.state == bounced && f.bank.amount == amount
+		saysPaid := f.bank != nil && f.bank.state != bounced
+		isAccountedFor := f.record.credit == itsReturn || saysPaid || f.file.Settled != "" ||
+			was == sent && !f.record.isRecent || was == returned && f.record.credit == otherCredit
+		for promise, isBroken := range map[string]bool{
+			"no folder makes it send":          v.step == send && !isSurelyUnpaid && (!isUnpaid || !f.vouched),
+			"what was paid once is not sent":   v.step == send && (was == sent || was == returned || was == bounced || was == pending && !f.vouched),
+			"what is surely unpaid is sent":    isSurelyUnpaid && isUntouched && v.step != send,
+			"a return needs the bank's word":   v.step == giveBack && !saysReturned && (f.bank != nil || was != bounced && was != returned),
+			"no return is credited twice":      v.step == giveBack && (f.record.credit == itsReturn || f.record.credit == otherCredit && !f.hasHeir),
+			"a plain return is credited":       saysReturned && f.record.credit == noCredit && !f.isScripts && f.file.Settled == "" && v.step != giveBack,
+			"paid and credited is named":       saysPaid && f.record.credit != noCredit && v.step != dispute,
+			"nothing is passed over unsaid":    v.step == rest && !isAccountedFor,
+			"silence makes no payment sent":    f.bank == nil && v.state == sent && was != sent,
+			"what is named has a reason":       (v.step == name || v.step == dispute) != (v.why != ""),
+			"a dispute outlasts the bank's ID": f.bank == nil && f.file.Doubt != "" && v.step != dispute,
+		} {
+			if isBroken {
+				t.Fatalf("%q is broken by %+v: %s", promise, v, what)
+			}
+		}
+	}
+}
+
+func TestSettlingEndsJustTheDoubtThatWasNamed(t *testing.T) {
+	for what, f := range everyCase() {
+		if f.file.Settled != "" || judge(f).why == "" {
+			continue
+		}
+		f.file.Settled, f.file.Doubt, f.vouched = judge(f).why, "", false
+		if v := judge(f); v.why == f.file.Settled || v.step == send {
+			t.Fatalf("once it is settled, the verdict is %+v: %s", v, what)
+		}
+	}
+}
+
+func TestAReportsIDIsPlacedOrRefused(t *testing.T) {
+	const id = "0123456789abcdef0123456789abcdef"
+	scripts := "2027/Jan-" + id + id
+	for spelt, meant := range map[string]string{
+		id: id, strings.ToUpper(id): id, " " + id + " ": id, "'" + id: id, "\ufeff" + id: id, "01234567-89ab-cdef-0123-456789abcdef": id,
+		scripts: scripts, strings.ToUpper(scripts): scripts,
+		id[1:]: "", "0x" + id: "", id + "/2": "", "1.23457E+30": "", "": "", scripts[:35]: "",
+	} {
+		words, err := parseReport(strings.NewReader(spelt + ",Returned, 5\r\n"))
+		if isPlaced := words[plainID(meant)] != nil; isPlaced != (meant != "") || isPlaced != (err == nil) {
+			t.Errorf("%q gives %v and %v", spelt, words, err)
+		}
+	}
+}

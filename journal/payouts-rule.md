@@ -1,0 +1,50 @@
+# One rule before the call that sends money
+
+## The problem
+
+Three rounds of mending had left over ten ways to pay twice or never ([bug 129](bugs/129-a-payout-paid-twice-or-never.md)). A payout's file copied what the record and the bank know into seven states, and a run sent whatever the copy called unsent. So each old, lost or guessed copy became a payment.
+
+## The design
+
+`maySend` in `internal/operator/payout/rule.go` takes no input from the folder. It wants the debit on the record, no order under the payment's ID, a bank that lacks the ID just now, and a debit younger than the watch. The bank took a payment after its debit, so it must then still know the ID. The time is read after the bank has answered.
+
+Only the options in bold were built. The others were weighed by reading.
+
+| question | option | why it lost or won |
+| --- | --- | --- |
+| What may the folder do? | Nothing | A bank that forgets sooner than it should would be paid again for what it had reported as sent. |
+| | **Hold a payment back** | An old file knows less, and so holds less back. What is left is the rule. |
+| A pending payment vanishes | Send it, as version 7 did | It looks just like one that was sent and forgotten too soon. |
+| | **Name it** | A person must give `--send`. That can be made good, and a double payment cannot. |
+| Whose clock? | The machine's, checked against the record's | A wrong clock would stop the pay. |
+| | Signed bulletins | They need rules 7, and payouts also run before those are active. |
+| | **Two keepers that agree within a minute** | One more round of calls for each payout. |
+| Is a return on the record? | A look-up for each watched payment | 100,000 rows a day are 3 million look-ups a run. |
+| | **The list of orders since the debit, and a look-up before money moves** | The list finds a payment that the bank calls sent after its return. No sending or credit rests on it. A debit that this run has just made needs neither. |
+| Two networks, one ID | Hash the network's ID in | A debit that is repeated after a refounding would be read back under other IDs, and the record could not tell version 7's IDs from the new ones. |
+| | Ask the bank before the debit | It misses a payment that the other network has yet to send. |
+| | **Put the network's ID in the debit's `list_hash`** | The record alone still gives each ID. The rules allow any 32 bytes there. |
+| The script's files | Take them over before the first numbered payout | A payout by hand can come first too. |
+| | **`assay payouts take-over`** | A run names such files, and pays none. |
+| A script's return | Credit it unless version 6's ID is on the record | Version 5 had it credited under any ID. |
+| | **Name it** | The operator answers once for each. |
+
+A debit is dated by the earlier of its stamp and its plan. The stamp alone is wrong for a debit that `--reconcile` has repeated, and a refounding loses it.
+
+## A wrong guess
+
+We took record time in the tests to stand still with the keepers' clock. It runs on between two readings and is then pulled back, so a test with a watch of 0 failed once. Such tests now let an epoch pass.
+
+## What it costs
+
+- Nothing is sent while the keepers are away. Version 7 sent what its files called debited.
+- A debit that stays unsent for longer than the watch needs `--send`.
+- Each run lists the orders since the oldest watched debit.
+- Files have format 2, which version 7 refuses. The first run asks the bank once more about each file of format 1, since a wrong clock may have ended its watch.
+
+## What it cannot do
+
+- If the bank forgets an ID within the watch, and the folder has no word of it either, the payment is sent again.
+- If a refounding has lost a debit and the folder has lost it too, only the bank's books show it.
+- A file of version 7 that says `sent` is believed once the watch is over, even if its `--reconcile` had only guessed that.
+- The lock on the bank's calls is in the folder, so it is lost with it.
