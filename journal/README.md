@@ -64,6 +64,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | page | decided or measured |
 | --- | --- |
 | [One command for payouts](payouts-run.md) | Only the bank's report counts, and numbered payouts show a folder that has lost some. |
+| [One rule before the call that sends money](payouts-rule.md) | The record and the bank decide. The folder can only hold a payment back, and the rest is named. |
 | [Private payout addresses](private-addresses.md) | A salted tag with two encrypted copies, and an address key that carries its forerunner's secret. |
 | [Who may read an address](readers-of-addresses.md) | It is judged from the record wherever one is encrypted or admitted. The spare ends with the operator's key. |
 | [One judge for every order](one-judge.md) | Each field of an order has a guard, which sees it as it is sent and before it is drafted. |

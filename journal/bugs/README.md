@@ -306,6 +306,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 118 | [What a host keeps, and its documented steps](118-a-hosts-folder.md) |
 | 120, 126 | [Figures that were not true](120-wrong-figures.md) |
 | 124 | [After a late epoch, keepers seemed to answer nothing](124-standbys-piled-up.md) |
+| 129 | [A payout paid twice, or never](129-a-payout-paid-twice-or-never.md) |
 | 130 | [An old roster forked six keepers](130-an-old-roster-forked-six-keepers.md) |
 | 131 | [One restart hid an old disk from `assay vouch`](131-a-restart-hid-an-old-disk.md) |
 | 132 | [A backup passed on no evidence](132-backup-on-no-evidence.md) |
@@ -313,6 +314,8 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 135 | [`go-live` misread files](135-go-live-misread-files.md) |
 | 136 | [Guards on orders had gaps](136-gaps-in-guards.md) |
 | 137 | [One keeper's word was still taken](137-one-keepers-word.md) |
+| 140 | [Root emptied a file through a link in the payouts folder](140-root-emptied-a-file-through-the-payouts-folder.md) |
+| 147 | [Payouts stopped, and no alert fired](147-payouts-stopped-with-no-alert.md) |
 | new | [One keeper could forge an order](one-keeper-forges-an-order.md) |
 | new | [One slow post cost a host a quarter of its pay](one-slow-post-cost-a-quarter.md) |
 | new | [A restart near the seal cost a far host a fifth of its pay](restart-skips-the-safe-post.md) |
