@@ -79,6 +79,8 @@ type Check struct {
 	Into    *Outputs
 	// Doubted holds samples that a keeper has found wrong. Like the bonded ones, they run in two engines.
 	Doubted Samples
+	// InModule holds samples for which a runner's word is not enough.
+	InModule Samples
 	// Opened, if it is known, has any output that differs from it confirmed too.
 	Opened *Outputs
 	// Err is set by Run if this machine has no result for one of the samples. Into is then left as it was.
@@ -152,7 +154,7 @@ func (c *Checker) compute(ctx context.Context, checks []Check, units []puzzle.Un
 // samplesOf says how sure each output of a check must be. Its units are the first of those given.
 func (c *Checker) samplesOf(check *Check, units []puzzle.Unit) (samples []trust.Sample) {
 	for number := range check.Samples.Each() {
-		sample := trust.Sample{Unit: units[len(samples)], Confirm: c.bonded.Union(check.Doubted).Has(number)}
+		sample := trust.Sample{Unit: units[len(samples)], Confirm: c.bonded.Union(check.Doubted).Has(number), InModule: check.InModule.Has(number)}
 		if check.Opened != nil {
 			sample.Opened = check.Opened.At(number)
 		}

@@ -121,6 +121,29 @@ func TestAWrongCheckerFailsNoClaimEvenOfALoneKeeper(t *testing.T) {
 	wantMetric(t, c, 1, "assay_keeper_checkers 0")
 }
 
+func TestACheckerThatPassesEverythingIsFoundOut(t *testing.T) {
+	t.Parallel()
+	for name, soundAnswers := range map[string]int32{"from the start": 0, "later": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := keepertest.New(t, keepertest.Options{})
+			var answers atomic.Int32
+			runChecker(t, addChecker(t, c, 1), func(checks []vote.Check) {
+				for _, check := range checks {
+					if check.Opened != nil && answers.Add(1) > soundAnswers {
+						*check.Into = *check.Opened
+					}
+				}
+			})
+			awaitCheckers(c, 1, 1)
+			c.Until("it is found wrong", func() bool {
+				playWithNoVotes(t, c)
+				return c.Answer(1).GetChecking().GetWrongCheckers() == 1
+			})
+		})
+	}
+}
+
 // caller speaks a checker's protocol by hand.
 type caller struct {
 	*tls.Conn

@@ -14,6 +14,8 @@ type Sample struct {
 	puzzle.Unit
 	// Confirm asks for two engines, whatever one gives.
 	Confirm bool
+	// InModule asks for one of the module's own engines at least, so that a runner's word is not enough.
+	InModule bool
 	// Own marks a sample of the machine's own claim, which needs no trial. To open one that is wrong but unbonded costs what withholding it would.
 	Own bool
 	// Opened is the start of the claimant's output, if that is known. Any other output is confirmed.
@@ -30,12 +32,15 @@ func (s Sample) takes(output puzzle.Output) bool {
 func Compute(ctx context.Context, p puzzle.Puzzle, runner *Runner, samples []Sample, outputs []puzzle.Output) error {
 	answers := runner.answer(ctx, p, samples)
 	for i, s := range samples {
-		if answers != nil && s.takes(answers[i]) {
-			outputs[i] = answers[i]
-			continue
+		if answers != nil {
+			// A runner is never one of the two engines, since it may be the compiler under another name.
+			s.Confirm = !s.takes(answers[i])
+			if !s.Confirm && !s.InModule {
+				outputs[i] = answers[i]
+				continue
+			}
+			s.Opened = answers[i][:] // one engine outvotes no runner
 		}
-		// A runner is never one of the two engines, since it may be the compiler under another name.
-		s.Confirm = s.Confirm || answers != nil
 		var err error
 		start := time.Now()
 		if outputs[i], err = computeInModule(ctx, p, s); err != nil {

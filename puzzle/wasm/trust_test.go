@@ -119,6 +119,21 @@ func (p *program) ask(_ context.Context, units []puzzle.Unit, outputs []puzzle.O
 	return p.takes, p.err
 }
 
+func TestARunnersWordIsNotEnoughForASampleThatMustRunInTheModule(t *testing.T) {
+	m, runner := newMachine(never), new(trust.Runner)
+	p := &program{right: load(wasmtest.Mix()).Puzzle(1), hasBug: never}
+	must(0, runner.Admit(t.Context(), m.at(1), p.ask))
+	inModule := func(s *trust.Sample, _ []byte) { s.Confirm, s.InModule = false, true }
+	if confirmed := m.wantRight(t, 1, runner, inModule); confirmed != 0 || !runner.Runs(m.at(1)) {
+		t.Errorf("beside a sound runner, %d samples ran in two engines", confirmed)
+	}
+	p.hasBug = always
+	m.wantRight(t, 1, runner, inModule)
+	if !runner.Outvoted(m.at(1)) {
+		t.Error("a wrong runner stays trusted")
+	}
+}
+
 func TestOnlyARightAndFasterRunnerRunsSamples(t *testing.T) {
 	for want, p := range map[error]*program{
 		nil: {hasBug: never}, trust.ErrOutvoted: {hasBug: oneIn32}, trust.ErrSlower: {hasBug: never, takes: time.Hour},

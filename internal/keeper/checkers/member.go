@@ -27,6 +27,7 @@ type member struct {
 	crew    checks.Crew
 	machine []byte
 
+	decoys    decoys
 	dismissed atomic.Bool
 	lastJob   atomic.Uint64
 	// awaited has a channel for the result of each job, by its ID.
@@ -56,9 +57,12 @@ func (m *member) takeResults() {
 
 func (m *member) Run(ctx context.Context, sealed *pb.Epoch, checks []vote.Check) (time.Duration, error) {
 	job := &pb.SampleJob{Id: m.lastJob.Add(1), Network: m.pool.signer.Network, Epoch: sealed}
-	for _, c := range checks {
+	shown := make([]openingShown, len(checks))
+	for i, c := range checks {
+		shown[i] = m.decoys.show(c)
 		job.Claims = append(job.Claims, &pb.ClaimSamples{
-			Host: c.Host[:], Score: c.Score, Samples: c.Samples.Append(nil), Doubted: c.Doubted.Append(nil), Opened: packOutputs(c.Opened, c.Samples),
+			Host: c.Host[:], Score: c.Score, Samples: c.Samples.Append(nil), Doubted: c.Doubted.Append(nil), InModule: c.InModule.Append(nil),
+			Opened: packOutputs(shown[i].outputs, c.Samples),
 		})
 	}
 	result, err := m.ask(ctx, job)
@@ -74,6 +78,11 @@ func (m *member) Run(ctx context.Context, sealed *pb.Epoch, checks []vote.Check)
 			c.Err = errNoResult
 			continue
 		}
+		if shown[i].isPassedBy(c.Into) {
+			m.Dismiss(errors.New("it has passed an output that the keeper made up"))
+			return 0, errDismissed
+		}
+		m.decoys.noteFound(shown[i])
 		m.pool.samples.Add(uint64(c.Samples.Len()))
 	}
 	return min(max(time.Duration(result.GetTookNs()), 0), time.Hour), nil

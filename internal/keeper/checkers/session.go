@@ -134,7 +134,7 @@ func (s *session) run(ctx context.Context, job *pb.SampleJob, module []byte, res
 func checkOf(claim *pb.ClaimSamples) vote.Check {
 	check := vote.Check{
 		Score: claim.GetScore(), Samples: vote.ParseSamples(claim.GetSamples()), Doubted: vote.ParseSamples(claim.GetDoubted()),
-		Into: new(vote.Outputs), Opened: new(vote.Outputs),
+		InModule: vote.ParseSamples(claim.GetInModule()), Into: new(vote.Outputs), Opened: new(vote.Outputs),
 	}
 	copy(check.Host[:], claim.GetHost())
 	if !unpackOutputs(check.Opened, check.Samples, claim.GetOpened()) {

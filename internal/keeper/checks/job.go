@@ -163,7 +163,10 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 	checks, right := make([]vote.Check, len(j.tasks)), make([]vote.Outputs, len(j.tasks))
 	for i, t := range j.tasks {
 		brief, opened := j.view.Opened(t.claim)
-		checks[i] = vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples.Without(t.foreseen), Into: &right[i], Doubted: j.inTwoEngines(t, brief.Score), Opened: opened}
+		checks[i] = vote.Check{
+			Host: brief.Host, Score: brief.Score, Samples: t.samples.Without(t.foreseen), Into: &right[i],
+			Doubted: j.inTwoEngines(t, brief.Score), InModule: t.inModule, Opened: opened,
+		}
 		for sample := range t.foreseen.Each() {
 			right[i].Set(sample, opened.At(sample))
 		}

@@ -78,8 +78,7 @@ func (e *epoch) timeForSecrets(view *ledger.View, claim uint32, samples vote.Sam
 	if e.checker.HasSeenBug() {
 		most = max(most, secretsAfterABug)
 	}
-	// A keeper that hangs must leave its stand-ins time too.
-	return min(time.Duration(spots*(1+most*confirmingFactor))*e.sampleTime, e.window/2)
+	return min(time.Duration(spots*(1+most*confirmingFactor))*e.sampleTime, e.longestTurn())
 }
 
 // hasSecrets reports whether a task has secret samples. Those test the engines even if its claim is final by then.

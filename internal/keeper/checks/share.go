@@ -58,6 +58,25 @@ func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cov
 	return own, left
 }
 
+// inPlaceOfLive returns the samples of a claim that belong to other keepers that are up, and may be at work on them. Any two keepers
+// cover a sample, so two with a quick but wrong runner would cover all before a sound one had confirmed its doubt. A stand-in
+// therefore runs these in the module. A keeper that hangs must not make the epoch late, so that ends after half the window.
+func (p *classPlanner) inPlaceOfLive(view *ledger.View, live []uint64, index uint32, waited time.Duration) (samples vote.Samples) {
+	if waited >= p.epoch.longestTurn() {
+		return samples
+	}
+	keepers := view.Roster().GetKeepers()
+	for place, k := range keepers {
+		if k.GetId() != p.config.Keeper && slices.Contains(live, k.GetId()) {
+			samples = samples.Union(vote.Stripe(index, place, len(keepers)))
+		}
+	}
+	return samples
+}
+
+// longestTurn is how long a keeper that is up can keep its samples from its stand-ins, which need time too.
+func (e *epoch) longestTurn() time.Duration { return e.window / 2 }
+
 // landings follows a keeper's rulings to the log.
 type landings struct {
 	// underWay counts those that are being worked out or logged, and landed those that no longer are.

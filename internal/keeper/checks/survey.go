@@ -31,6 +31,8 @@ type task struct {
 	// due counts the samples that the claim needs of all keepers together.
 	due     uint8
 	samples vote.Samples
+	// inModule holds the samples that must not rest on a runner. See inPlaceOfLive.
+	inModule vote.Samples
 	// These are set once the task is in a job. Of the disputed samples, this keeper has ruled on the spoken, and the doubted take two engines.
 	disputed, spoken, doubted, foreseen vote.Samples
 }
@@ -191,8 +193,12 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	t.samples = own.Without(c.reach)
 	e.enqueue(t)
 	e.enqueue(task{claim: index, kind: called, due: t.due, samples: own.Within(c.reach)})
-	e.enqueue(task{claim: index, kind: takenOver, due: t.due, samples: left.next})
-	e.enqueue(task{claim: index, kind: takenOverLater, due: t.due, samples: left.later})
+	if left == (overdue{}) {
+		return
+	}
+	inModule := p.inPlaceOfLive(view, now.Live, index, now.Now-c.dueSince)
+	e.enqueue(task{claim: index, kind: takenOver, due: t.due, samples: left.next, inModule: inModule})
+	e.enqueue(task{claim: index, kind: takenOverLater, due: t.due, samples: left.later, inModule: inModule})
 }
 
 func (e *epoch) enqueue(t task) {

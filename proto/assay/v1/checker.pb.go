@@ -392,7 +392,9 @@ type ClaimSamples struct {
 	// Those that must run in two engines, beside the bonded ones.
 	Doubted []byte `protobuf:"bytes,4,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	// The claimant's outputs of the samples, in rising order, if it has opened them.
-	Opened        []byte `protobuf:"bytes,5,opt,name=opened,proto3" json:"opened,omitempty"`
+	Opened []byte `protobuf:"bytes,5,opt,name=opened,proto3" json:"opened,omitempty"`
+	// Those for which a runner's word is not enough.
+	InModule      []byte `protobuf:"bytes,6,opt,name=in_module,json=inModule,proto3" json:"in_module,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +460,13 @@ func (x *ClaimSamples) GetDoubted() []byte {
 func (x *ClaimSamples) GetOpened() []byte {
 	if x != nil {
 		return x.Opened
+	}
+	return nil
+}
+
+func (x *ClaimSamples) GetInModule() []byte {
+	if x != nil {
+		return x.InModule
 	}
 	return nil
 }
@@ -705,13 +714,14 @@ const file_assay_v1_checker_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\anetwork\x18\x02 \x01(\fR\anetwork\x12%\n" +
 	"\x05epoch\x18\x03 \x01(\v2\x0f.assay.v1.EpochR\x05epoch\x12.\n" +
-	"\x06claims\x18\x04 \x03(\v2\x16.assay.v1.ClaimSamplesR\x06claims\"\x84\x01\n" +
+	"\x06claims\x18\x04 \x03(\v2\x16.assay.v1.ClaimSamplesR\x06claims\"\xa1\x01\n" +
 	"\fClaimSamples\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x18\n" +
 	"\asamples\x18\x03 \x01(\fR\asamples\x12\x18\n" +
 	"\adoubted\x18\x04 \x01(\fR\adoubted\x12\x16\n" +
-	"\x06opened\x18\x05 \x01(\fR\x06opened\"l\n" +
+	"\x06opened\x18\x05 \x01(\fR\x06opened\x12\x1b\n" +
+	"\tin_module\x18\x06 \x01(\fR\binModule\"l\n" +
 	"\fSampleResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aoutputs\x18\x02 \x03(\fR\aoutputs\x12\x17\n" +

@@ -1,0 +1,96 @@
+package checks
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
+	"kestrelgrid.example/assay/vote"
+)
+
+// wrongRunner is a keeper's engines with a runner that gives whatever a claim has opened.
+type wrongRunner struct {
+	checker
+	w *world
+}
+
+func (r wrongRunner) Run(ctx context.Context, checks []vote.Check) error {
+	err := r.checker.Run(ctx, checks)
+	for _, check := range checks {
+		_, opened := r.w.Open().Opened(r.w.Open().Standing(check.Host[:]).GetClaimIndex())
+		for sample := range check.Samples.Without(check.Doubted).Without(check.InModule).Without(vote.Spot()).Each() {
+			check.Into.Set(sample, opened.At(sample))
+		}
+	}
+	return err
+}
+
+// withNoVotes returns six keepers of a module, with one opened claim that has some samples wrong. No claim has secret samples.
+func withNoVotes(t *testing.T, wrong vote.Samples) (_ *world, claim uint32) {
+	ledgertest.Since(t, protocol.Version7)
+	n := ledgertest.New(t, ledgertest.Config{Keepers: 6, Weights: equalWeights(2), Module: wasmtest.Mix()})
+	n.Unsigned = true
+	for _, h := range n.Hosts {
+		h.Claim(score, score)
+	}
+	w := worldAfterSeal(t, n)
+	w.open(w.Hosts[:1]) // the other keeps the epoch open
+	for sample := range wrong.Each() {
+		w.batch[0].GetOpening().Outputs[sample*puzzle.ShortSize]++
+	}
+	for _, k := range w.keepers {
+		k.begin(w.Open(), 0)
+		k.classes[0].epoch.secrets = Secrets{}
+	}
+	return w, w.Open().Standing(w.Hosts[0].Public()).GetClaimIndex()
+}
+
+func TestKeepersWithAWrongRunnerDoNotOutrunASoundOne(t *testing.T) {
+	for runners := 2; runners <= 5; runners++ {
+		for _, unit := range []time.Duration{ms, time.Second} {
+			t.Run(fmt.Sprint(runners, " at ", unit), func(t *testing.T) {
+				w, claim := withNoVotes(t, vote.Spot().Complement())
+				for i, k := range w.keepers {
+					if e := k.classes[0].epoch; i < runners {
+						e.checker = wrongRunner{e.checker, w}
+						continue
+					}
+					k.slowdown = unit / w.sampleTime
+					k.freeAt = longestWait + 10*time.Second // it has a backlog
+				}
+				w.wantFinalBy(time.Minute)
+				if w.Open().Finding(claim) == nil {
+					t.Errorf("the claim has passed: {%v}", w.counts())
+				}
+			})
+		}
+	}
+}
+
+func TestRunnersStandInAtOnceForAKeeperThatIsDown(t *testing.T) {
+	w, claim := withNoVotes(t, vote.Samples{})
+	w.keepers[0].dead, w.keepers[1].dead = true, true
+	w.wantFinalBy(longestWait + takeover/2)
+	for _, r := range w.ran {
+		if !r.samples.Within(r.inModule).Empty() {
+			t.Errorf("keeper %d ran samples of claim %d without its runner", r.keeper, claim)
+		}
+	}
+}
+
+func TestAKeeperThatHangsKeepsRunnersOutForHalfTheWindowAtMost(t *testing.T) {
+	w, claim := withNoVotes(t, vote.Samples{})
+	p, live := w.keepers[1].classes[0], w.momentOf(w.keepers[1]).Live
+	others := vote.Stripe(claim, 1, len(w.keepers)).Complement()
+	if got := p.inPlaceOfLive(w.Open(), live, claim, p.epoch.window/2-ms); got != others {
+		t.Errorf("before that, %d samples run in the module, and others own %d", got.Len(), others.Len())
+	}
+	if got := p.inPlaceOfLive(w.Open(), live, claim, p.epoch.window/2); !got.Empty() {
+		t.Errorf("after that, %d samples run in the module", got.Len())
+	}
+}
