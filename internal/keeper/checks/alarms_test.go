@@ -1,6 +1,7 @@
 package checks
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -92,12 +93,45 @@ func TestFalseAlarmsShieldNoClaimFromSecretSamples(t *testing.T) {
 			e.secrets.scoreASample /= 4
 		}
 		for sample := range c.accused.Each() {
-			ruling := &pb.Ruling{Epoch: w.Open().Number(), Claim: claim, Keeper: liar, Clean: vote.Samples{}.Append(nil), Wrong: true, Sample: uint32(sample)}
-			w.batch = append(w.batch, &pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
+			w.accuse(liar, claim, sample)
 		}
 		w.wantFinalBy(time.Second)
 		if w.Open().Finding(claim) == nil {
 			t.Errorf("with %d samples accused after %d false alarms, a claim that rests on a bug was accepted", c.accused.Len(), c.earlierAlarms)
+		}
+	}
+}
+
+func (w *world) accuse(keeper uint64, claim uint32, sample int) {
+	ruling := &pb.Ruling{Epoch: w.Open().Number(), Claim: claim, Keeper: keeper, Clean: vote.Samples{}.Append(nil), Wrong: true, Sample: uint32(sample)}
+	w.batch = append(w.batch, &pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
+}
+
+func TestASteadyTrickleOfFalseAlarmsHoldsNoClaimOpen(t *testing.T) {
+	const liar = 1
+	w, claim := withNoVotes(t, vote.Samples{})
+	w.keepers[liar-1].hung = true
+	for i, sample := range slices.Collect(vote.Stripe(claim, liar-1, len(w.keepers)).Complement().Each()) {
+		w.at(time.Duration(i+1)*takeover*3/4, func() { w.accuse(liar, claim, sample) })
+	}
+	w.wantFinalBy(longestWait + 3*takeover)
+}
+
+func TestATrueAccusationInAnUnbondedSampleSparesAFakeNoBond(t *testing.T) {
+	testmode.Full(t)
+	for liar := uint64(1); liar <= 6; liar++ {
+		for sample := 4; sample < 8; sample++ {
+			w, claim := withNoVotes(t, vote.All())
+			w.keepers[liar-1].hung = true
+			w.accuse(liar, claim, sample)
+			// The sound keepers are unequally quick, so one of them can speak twice before the next.
+			for i, k := range w.keepers {
+				k.slowdown = time.Duration(1 + 2000*((i+sample)%len(w.keepers)))
+			}
+			w.wantFinalBy(longestWait)
+			if finding := w.Open().Finding(claim); finding == nil || !vote.Spot().Has(int(finding.GetSample())) {
+				t.Errorf("after keeper %d accused sample %d, the finding is {%v}", liar, sample, finding)
+			}
 		}
 	}
 }

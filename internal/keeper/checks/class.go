@@ -112,9 +112,9 @@ type epoch struct {
 // claim is what a planner has seen of one claim.
 type claim struct {
 	waiting
-	// due holds the samples that it needs of keepers, and dueSince is when one was last added.
-	due      vote.Samples
-	dueSince time.Duration
+	// due is what it needs of keepers apart from its disputes, and awaited what those need of this one.
+	// Each has its own time, or every accusation would start the stand-ins' wait again.
+	due, awaited demand
 	// running holds the samples whose ruling is under way.
 	running vote.Samples
 	// reach holds the samples that its second committee is expected to cover, as foreseen when the class had reachAt votes.
@@ -132,6 +132,19 @@ type claim struct {
 	rerunAt time.Duration
 	// ahead is nil unless some samples were begun before its opening.
 	ahead *ahead
+}
+
+// demand is some samples that a claim needs, and the time at which one was last added.
+type demand struct {
+	samples vote.Samples
+	since   time.Duration
+}
+
+func (d *demand) set(samples vote.Samples, now time.Duration) {
+	if !samples.Without(d.samples).Empty() {
+		d.since = now
+	}
+	d.samples = samples
 }
 
 // next is Planner.Next for one class. Surveys go on while the crew has no room, so that a free worker seldom waits for one.

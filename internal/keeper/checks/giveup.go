@@ -43,7 +43,7 @@ func (p *classPlanner) giveUpIfStuck(view *ledger.View, index uint32, cover cour
 	if !c.stuck {
 		c.stuckSince = e.listened
 	}
-	c.stuck = c.lacksResult(cover) || canDoNoMore(view, cover) && majorityCanDoNoMore(view, index)
+	c.stuck = c.lacksResult(cover) || canDoNoMore(view, cover) && e.majorityCanDoNoMore(view, index)
 	if !c.stuck || !cover.Overdue || cover.GaveUp || c.givingUp || e.listened-max(e.lastProgress, c.stuckSince) < patience {
 		return
 	}
@@ -65,10 +65,10 @@ func canDoNoMore(view *ledger.View, cover court.Cover) bool {
 	return cover.GaveUp || cover.Awaited.Empty() || cover.Contested && len(view.Roster().GetKeepers()) == 2
 }
 
-func majorityCanDoNoMore(view *ledger.View, index uint32) bool {
+func (e *epoch) majorityCanDoNoMore(view *ledger.View, index uint32) bool {
 	keepers, count := view.Roster().GetKeepers(), 0
 	for _, k := range keepers {
-		if canDoNoMore(view, view.Cover(index, k.GetId())) {
+		if canDoNoMore(view, e.cover(view, index, k.GetId())) {
 			count++
 		}
 	}

@@ -81,7 +81,7 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew)
 			e.queue = e.queue[1:]
 			continue
 		}
-		cover := view.Cover(head.claim, p.config.Keeper)
+		cover := e.cover(view, head.claim, p.config.Keeper)
 		head.samples = c.worthRunning(head.samples, cover, now).Without(c.running)
 		taken := *head
 		taken.disputed, taken.spoken = cover.Disputed, cover.Disputed.Without(cover.Awaited)
@@ -117,8 +117,9 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew)
 func (e *epoch) worthWaiting(width int, now time.Duration) bool {
 	samples := 0
 	for _, t := range e.queue {
+		c := &e.claims[t.claim]
 		samples += t.samples.Len()
-		if samples >= width || now-e.claims[t.claim].dueSince >= e.sampleTime*time.Duration(width) {
+		if samples >= width || now-max(c.due.since, c.awaited.since) >= e.sampleTime*time.Duration(width) {
 			return false
 		}
 	}

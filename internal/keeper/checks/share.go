@@ -35,7 +35,7 @@ func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cov
 		}
 	}
 	if !cover.Disputed.Empty() {
-		take(cover.Awaited.Within(of), p.rank(view, live, index, 0, func(other uint64) bool { return !view.Cover(index, other).Awaited.Empty() }))
+		take(cover.Awaited.Within(of), p.rank(view, live, index, 0, func(other uint64) bool { return !p.epoch.cover(view, index, other).Awaited.Empty() }))
 		return own, left
 	}
 	keepers := view.Roster().GetKeepers()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
@@ -51,6 +52,7 @@ func withNoVotes(t *testing.T, wrong vote.Samples) (_ *world, claim uint32) {
 }
 
 func TestKeepersWithAWrongRunnerDoNotOutrunASoundOne(t *testing.T) {
+	testmode.Full(t)
 	for runners := 2; runners <= 5; runners++ {
 		for _, unit := range []time.Duration{ms, time.Second} {
 			t.Run(fmt.Sprint(runners, " at ", unit), func(t *testing.T) {

@@ -142,12 +142,12 @@ func (p *classPlanner) look(view *ledger.View, now Moment, index uint32) (final 
 	if p.epoch.stillWaits(view, &c.waiting, glance, now.Now) {
 		return false
 	}
-	cover := view.Cover(index, p.config.Keeper)
+	cover := p.epoch.cover(view, index, p.config.Keeper)
 	if cover.OpenedAt != 0 {
 		p.follow(view, now, index, cover)
 		p.giveUpIfStuck(view, index, cover)
 	}
-	c.looked, c.nothingDue = glance, c.due.Empty() && cover.Disputed.Empty() && !cover.Called && !c.stuck
+	c.looked, c.nothingDue = glance, c.due.samples.Empty() && cover.Disputed.Empty() && !cover.Called && !c.stuck
 	return cover.Final
 }
 
@@ -156,21 +156,13 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	e, c := p.epoch, &p.epoch.claims[index]
 	e.note(c, cover, now.Now)
 	isKnown := e.part.Known(index)
-	due := cover.Uncovered.Within(e.spot)
-	switch {
-	case !cover.Disputed.Empty():
-		due = cover.Awaited // nothing else is worth running until that is settled
-	case !due.Empty() && !isKnown:
-		due = lowest(due, 1) // a claim with no work behind it costs only this one
-	case !due.Empty() && e.bonded != vote.All():
-		// A module's samples are costly, so no other is run, and no committee called, for a claim that may have no work.
-	case e.stalled(c, cover):
-		due = cover.Uncovered
+	c.awaited.set(cover.Awaited, now.Now)
+	needs := c.awaited // nothing else is worth running until a dispute is settled
+	if cover.Disputed.Empty() {
+		c.due.set(e.dueOf(c, cover, isKnown), now.Now)
+		needs = c.due
 	}
-	if !due.Without(c.due).Empty() {
-		c.dueSince = now.Now
-	}
-	c.due = due
+	due, waited := needs.samples, now.Now-needs.since
 	switch {
 	case cover.Called && !c.called:
 		c.called = true
@@ -185,7 +177,7 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	if c.called && !samples.Without(e.spot).Without(c.reach).Empty() {
 		e.foreseeReach(view, index)
 	}
-	own, left := p.share(view, now.Live, index, cover, samples, now.Now-c.dueSince)
+	own, left := p.share(view, now.Live, index, cover, samples, waited)
 	t := task{claim: index, kind: newcomer, due: uint8(due.Len())}
 	if isKnown {
 		t.kind = knownHost
@@ -196,9 +188,33 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	if left == (overdue{}) {
 		return
 	}
-	inModule := p.inPlaceOfLive(view, now.Live, index, now.Now-c.dueSince)
+	inModule := p.inPlaceOfLive(view, now.Live, index, waited)
 	e.enqueue(task{claim: index, kind: takenOver, due: t.due, samples: left.next, inModule: inModule})
 	e.enqueue(task{claim: index, kind: takenOverLater, due: t.due, samples: left.later, inModule: inModule})
+}
+
+// dueOf returns the samples that keepers should now run of a claim with no dispute.
+func (e *epoch) dueOf(c *claim, cover court.Cover, isKnown bool) vote.Samples {
+	spot := cover.Uncovered.Within(e.spot)
+	switch {
+	case !spot.Empty() && !isKnown:
+		return lowest(spot, 1) // a claim with no work behind it costs only this one
+	case !spot.Empty() && e.bonded != vote.All():
+		// A module's samples are costly, so no other is run, and no committee called, for a claim that may have no work.
+	case e.stalled(c, cover):
+		return cover.Uncovered
+	}
+	return spot
+}
+
+// cover is a claim's cover for a keeper. One that has ruled on a bonded sample speaks of no other until that dispute ends. The first
+// dispute that two keepers agree on ends the claim, so a faulty keeper's accusation could otherwise spare a fake its bond.
+func (e *epoch) cover(view *ledger.View, index uint32, keeper uint64) court.Cover {
+	cover := view.Cover(index, keeper)
+	if !cover.Disputed.Without(cover.Awaited).Within(e.bonded).Empty() {
+		cover.Awaited, cover.Wanted = cover.Awaited.Within(e.bonded), cover.Wanted.Within(e.bonded)
+	}
+	return cover
 }
 
 func (e *epoch) enqueue(t task) {
