@@ -477,3 +477,5 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | new | [Ditto marks still shifted amounts and dropped rows](more-ditto-marks.md) |
 | new | [One false status spoilt an explorer until it restarted](one-status-spoilt-the-explorer.md) |
 | new | [Paged proofs missed lines](paged-proofs-missed-lines.md) |
+| 138 | [Two keepers with a wrong runner outran four sound ones](138-a-quick-wrong-runner.md) |
+| new | [One keeper's accusations held an epoch open, and spared fakes their bonds](accusations-held-a-claim-open.md) |
