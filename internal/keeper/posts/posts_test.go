@@ -151,13 +151,13 @@ func TestOfRepeatsOnlyALoggedBallotNeedsNoQuorumRead(t *testing.T) {
 	h := n.Hosts[0]
 	h.Claim(256, 256)
 	claim := &post{command: h.ClaimCommand(h.Work(256, 256))}
-	s.preview(claim, n.View())
+	new(Intake).preview(claim, n.View())
 	n.Seal()
 	h.Open()
 	cast := h.BallotOf(protocol.FirstRound, h.Votes(protocol.FirstRound, n.Honest)[0])
 	first := h.Cast(cast).Receipt
 	ballot := &post{command: &pb.Command{Kind: &pb.Command_Ballot{Ballot: cast}}}
-	s.preview(ballot, n.View())
+	new(Intake).preview(ballot, n.View())
 	if !claim.stale || ballot.stale || first == nil || !proto.Equal(ballot.result.Receipt, first) {
 		t.Errorf("the claim's repeat is %+v, and the ballot's %+v", claim, ballot)
 	}
