@@ -8,7 +8,7 @@ A model tester found these on version 7, with exports as people save them. `go-l
 | "Opening balance" was loaded, and "Closing balance" ignored. | Only the first was a known title, and nothing doubted the other. | In every file, a column of funds is refused beside another title with its word, unless its own is just that word. |
 | The score `2,5` made the balance 5. | The doubt about commas knew only groups of three digits. | In every file, a comma in a column with decimals is doubted if a number then stands in an unread column where other rows have none. |
 | A short export closed 17 accounts, unsaid. | Only missing hosts with a score were counted. | All are counted and named, and over a tenth needs `--force`. |
-| The true total of decimal scores was refused. | A total was whole, and had no say in how a cell was read. | It may have decimals, and chooses the reading. |
+| The true total of decimal scores was refused. | A total was whole, and had no say in how a cell was read. | It may have decimals, and chooses the reading. In every file it also confirms that `400,000` is thousands. |
 
 The tests are `TestAMarketsTableIsHeldToTheRulesOfOtherFunds`, `TestAnAmountHasNoRivalAndIsPushedByNoDecimalComma`, `TestGoLiveDoubtsAnOwnersSubtotalWhereverItStands` and `TestGoLiveNamesTheHostsThatAShortFileLacks`.
 

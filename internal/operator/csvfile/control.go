@@ -42,17 +42,15 @@ func (c *control) add(column string, value uint64) {
 	c.sums[column] += min(value, math.MaxUint64-c.sums[column])
 }
 
+func (c *control) hasTotal(column string) bool { return c != nil && c.totals[totalFlags[column]] != "" }
+
 // doubt returns an error that asks for a column's control total, unless there is one. remedy is the other way out.
 // With no control, figures move no funds, and are read by the standard.
 func (c *control) doubt(column, what, remedy string) error {
-	if c == nil {
+	if c == nil || c.hasTotal(column) {
 		return nil
 	}
-	flag := totalFlags[column]
-	if _, given := c.totals[flag]; given {
-		return nil
-	}
-	return fmt.Errorf("%s: if so, %s; if not, give --%s with what the column %q should add up to", what, remedy, flag, column)
+	return fmt.Errorf("%s: if so, %s; if not, give --%s with what the column %q should add up to", what, remedy, totalFlags[column], column)
 }
 
 // check holds the columns of whole numbers against their totals.

@@ -174,3 +174,12 @@ func (s *sheet) readZeros(cells []string) error {
 	}
 	return nil
 }
+
+// readThousands takes the mark out of each whole figure such as 2,500, if a control total will confirm that.
+func (s *sheet) readThousands(cells []string) {
+	for _, column := range s.figures {
+		if cell := s.cell(cells, column); column != s.fraction && s.control.hasTotal(column) && ambiguousNumber.MatchString(cell) {
+			cells[s.positions[column]] = notDigit.ReplaceAllString(cell, "")
+		}
+	}
+}

@@ -82,6 +82,10 @@ func TestAMarketsTableIsHeldToTheRulesOfOtherFunds(t *testing.T) {
 		{"name,uptime,score,balance,note\na,99.5,3,4000\nc,98,5,2,1800\n", nil, "line 3: 98,5 may be"},
 		{"name,score,balance,gpus,note\na,3,4000,8\nc,2,5,4,new\n", nil, "[3:4000 2:5]"},
 
+		{"name;score;balance\na;1;400.000\n", nil, "could be thousands"},
+		{"name;score;balance\na;1;400.000\n", Totals{BalanceFlag: "400000"}, "[1:400000]"},
+		{"name;score;balance\na;1;400.000\n", Totals{BalanceFlag: "400"}, "adds up to 400000"},
+
 		{"name,score\na,0.8731\nb,1.0000\n", nil, "[0.8731:0 1:0]"},
 		{"name,score\na,0.8731\nb,1.0000\n", Totals{TotalFlag: "1.8731"}, "[0.8731:0 1:0]"},
 		{"name,score\na,0.8731\nb,1.0000\n", Totals{TotalFlag: "2"}, "[0.8731:0 1:0]"},
@@ -100,7 +104,7 @@ func TestAMarketsTableIsHeldToTheRulesOfOtherFunds(t *testing.T) {
 
 func TestAnAmountHasNoRivalAndIsPushedByNoDecimalComma(t *testing.T) {
 	for text, want := range map[string]string{
-		"name,Amount (credits),Net amount\na,5,4\n":      `two "amount" columns`,
+		"name,Amount (credits),Net amount\na,5,4\n":       `two "amount" columns`,
 		"name,rate,amount,note\na,1.5,4000\nb,2,5,1800\n": "line 3: 2,5 may be one number",
 	} {
 		_, _, err := ReadAmounts(strings.NewReader(text), false, nil)

@@ -122,7 +122,7 @@ func parseWhole(text string) (uint64, error) {
 	case strings.HasPrefix(text, "-"):
 		return 0, errors.New("is negative")
 	case isAmbiguous:
-		return 0, errors.New("could be thousands or a decimal: " + fix)
+		return 0, errors.New("could be thousands or a decimal: " + fix + ", or confirm thousands with a control total")
 	case scientificNumber.MatchString(text):
 		return 0, errors.New("is in scientific notation, which can drop digits: " + fix)
 	}

@@ -219,6 +219,7 @@ func (s *sheet) checkFigures(cells []string, text string) error {
 			return err
 		}
 	}
+	s.readThousands(cells)
 	return s.readZeros(cells)
 }
 
