@@ -10,7 +10,7 @@ Only the options in bold were built. The others were weighed by reading.
 
 | option | why it lost or won |
 | --- | --- |
-| Allow one reader with no right | If the spare is also a payer, a revoked key takes its place unseen. Nothing ends a stolen spare. It stays for keys that version 7 made, with a check that the record knows no right of that reader's. |
+| Allow one reader with no right | If the spare is also a payer, a revoked key takes its place unseen. Nothing ends a stolen spare. It stays for keys that version 7 made, if the record knows no right of that reader's, and the operator's key has never been replaced. |
 | A new field of `AddressKey` | It needs new rules, and so an activation. |
 | The operator's signature on the spare | An offline key would sign twice. |
 | **An entry of `earlier` that names the spare and the operator's key** | A mark and two keys make just the 80 bytes of a secret. The rules carry it unread, and version 7 skips it as it does any secret that it cannot open. |

@@ -2,8 +2,10 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -29,14 +31,28 @@ func TestGoLiveDoubtsAnOwnersSubtotalWhereverItStands(t *testing.T) {
 	s.do(goLive("acme,0,7000") + " --total-balance 64000;" + goLive("acme,0,2000"))
 }
 
-func TestALatecomerDoesNotPayForAnothersOverstatedScore(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
+// latecomersStatement goes live with old weights for four hosts that work alike. The last joins in the first paid epoch, and earns 2,560.
+func latecomersStatement(t *testing.T, weights ...any) string {
 	c := inShadow(t)
 	playWith(c, c.Hosts[:3]...)
-	file := fileHolding(t, "name,weight,balance\nhost-0,10,100000\nhost-1,10,100000\nhost-2,500,100000\nhost-3,10,100000\n")
+	file := fileHolding(t, fmt.Sprintf("name,weight,balance\nhost-0,%d,100000\nhost-1,%d,100000\nhost-2,%d,100000\nhost-3,%d,100000\n", weights...))
 	expectOn(t, c, goLiveCommand(), 0, "", "--hosts", file)
 	playWith(c, c.Hosts[:3]...)
 	playWith(c, c.Hosts...)
-	expectOn(t, c, statementCommand(), 0, "reward,2560,", "host-3", "--csv")
+	return expectOn(t, c, statementCommand(), 0, ",reward,", "host-3", "--csv")
+}
+
+func TestALatecomerDoesNotPayForAnothersOverstatedScore(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	if lines := latecomersStatement(t, 10, 10, 500, 10); !strings.Contains(lines, "reward,2560,") {
+		t.Errorf("the latecomer's statement is %s", lines)
+	}
+}
+
+func TestKnownIssueALatecomerThatWasUnderratedIsPaidLessAtFirst(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	lines := latecomersStatement(t, 10, 10, 10, 5)
+	knownbug.Want(t, strings.Contains(lines, "reward,2560,"), "the latecomer's statement is %s", lines)
 }

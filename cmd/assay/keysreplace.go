@@ -57,7 +57,7 @@ func (f *operating) announceKey(cmd *cobra.Command, o operator.Operator, keyText
 	f.warnOfUnawareKeepers(cmd, o)
 	_, err := fmt.Fprintf(cmd.OutOrStdout(), "The operator's key is now %x. Give commands --operator-key %s, and publish %s.\n",
 		o.Key().Public, keyText, f.network.path)
-	return errors.Join(err, f.followPayers(cmd, o, true))
+	return errors.Join(err, f.followPayers(cmd, o))
 }
 
 // inTurn makes a command that replaces the secret at a path wait for others that do, before it reads any file.
@@ -106,7 +106,7 @@ func (f *operating) replaceKey(cmd *cobra.Command, o operator.Operator, _ []stri
 	}
 	f.warnOfUnawareKeepers(cmd, o)
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "The operator's key is now %x. Back up %s, and publish %s.\n", o.Key().Public, file, f.network.path)
-	return errors.Join(err, f.followPayers(cmd, o, true))
+	return errors.Join(err, f.followPayers(cmd, o))
 }
 
 // promoteNext stores the new key before it is ordered, and gives it the old one's name last. So every step can be repeated.

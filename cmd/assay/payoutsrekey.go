@@ -62,7 +62,7 @@ It needs the secret of one present reader: the spare key, the operator's, or tha
 		if err := f.checkSpare(r); err != nil && !*lost {
 			return err
 		}
-		return f.rekey(cmd, o, r, ring, r.SpareHasEnded(false))
+		return f.rekey(cmd, o, r, ring)
 	})
 	return cmd
 }
@@ -76,35 +76,34 @@ func (f *operating) thenRekey(act operation) operation {
 		if err := act(cmd, o, args); err != nil {
 			return err
 		}
-		return f.followPayers(cmd, o, false)
+		return f.followPayers(cmd, o)
 	}
 }
 
-// followPayers is the second half of thenRekey. isNewOperator is set if the operator's key has just been replaced.
-func (f *operating) followPayers(cmd *cobra.Command, o operator.Operator, isNewOperator bool) (err error) {
+// followPayers is the second half of thenRekey.
+func (f *operating) followPayers(cmd *cobra.Command, o operator.Operator) (err error) {
 	defer func() { err = carriedOutBut("the readers of addresses may be the old ones", err) }()
 	r, err := o.Readership(cmd.Context())
-	renew := r.SpareHasEnded(isNewOperator)
-	if err != nil || !r.IsOutdated() && !renew {
+	if err != nil || !r.IsOutdated() {
 		return err
 	}
 	spare, _ := signing.ReadKey(f.network.beside().SpareKey())
 	if spare.Private != nil && o.Key().Private != nil && r.MayBeSpare(spare.Public) {
 		if ring := address.OpenRing(r.Keys, spare.Private); ring.HasLast() {
-			return (&rekeying{operating: f}).rekey(cmd, o, r, ring, renew)
+			return (&rekeying{operating: f}).rekey(cmd, o, r, ring)
 		}
 	}
 	cmd.PrintErrln(rekeyAdvice)
-	if renew {
-		cmd.PrintErrln("Give it a new key as --spare, since the present spare was kept with the operator's last key.")
+	if r.NeedsNewSpare() {
+		cmd.PrintErrln("It will make a new spare key, since the present one was kept with the operator's last key.")
 	}
 	return nil
 }
 
-// rekey orders the address key that follows a ring's. With renew, spare.key is replaced if it has been a reader.
-func (f *rekeying) rekey(cmd *cobra.Command, o operator.Operator, r operator.Readership, ring *address.Ring, renew bool) error {
+// rekey orders the address key that follows a ring's. Once the spare has ended, spare.key is replaced if it has been a reader.
+func (f *rekeying) rekey(cmd *cobra.Command, o operator.Operator, r operator.Readership, ring *address.Ring) error {
 	spare, _ := signing.ReadKey(f.sparePath())
-	if renew && f.spare == "" && r.HasRead(spare.Public) {
+	if r.NeedsNewSpare() && f.spare == "" && r.HasRead(spare.Public) {
 		if err := os.Rename(f.sparePath(), f.endedSparePath(r)); err != nil {
 			return err
 		}
@@ -154,7 +153,7 @@ func (f *rekeying) keysAtHand(r operator.Readership, o operator.Operator, paths 
 // checkSpare refuses to replace the spare key unasked, since the one in force may be kept offline.
 func (f *rekeying) checkSpare(r operator.Readership) error {
 	spare, _ := signing.ReadKey(f.sparePath())
-	if f.spare != "" || len(r.Spares()) == 0 || r.MayBeSpare(spare.Public) || r.SpareHasEnded(false) {
+	if f.spare != "" || len(r.Spares()) == 0 || r.MayBeSpare(spare.Public) || r.NeedsNewSpare() {
 		return nil
 	}
 	return fmt.Errorf("%s is not the spare key in force: give --spare with that key's file or public half, or with a new key's. It is among %x",

@@ -99,14 +99,8 @@ func hasKey(keys [][]byte, key []byte) bool {
 // MayBeSpare reports whether a key is one of the Spares.
 func (r Readership) MayBeSpare(key []byte) bool { return hasKey(r.Spares(), key) }
 
-// SpareHasEnded reports whether the spare was kept with an operator's key that is replaced. ifUnnamed is the answer for an address key that does not say.
-func (r Readership) SpareHasEnded(ifUnnamed bool) bool {
-	spare, isNamed := address.SpareOf(address.InForce(r.Keys))
-	if !isNamed {
-		return ifUnnamed && len(r.Keys) > 0
-	}
-	return !bytes.Equal(spare.OperatorKey, r.OperatorKey())
-}
+// NeedsNewSpare reports whether that of the address key in force has ended.
+func (r Readership) NeedsNewSpare() bool { return r.SpareHasEnded(address.InForce(r.Keys)) }
 
 // HasRead reports whether a key is a reader of any address key.
 func (r Readership) HasRead(key []byte) bool {

@@ -146,13 +146,8 @@ func (o Operator) ForgetBackup(ctx context.Context, id uint64) error {
 			return cmp.Or(err, fmt.Errorf("the record has no backup %d: see `assay status`", id))
 		}
 	}
-	listed := slices.DeleteFunc(slices.Clone(now.GetBackups()), (*pb.Backup).GetUnlisted)
-	isLast := len(listed) == 1 && listed[0] == forgotten && id != ledger.UnopenedBackup
-	if isLast && protocol.RulesOf(now.GetEpoch()) >= protocol.Version7 {
+	if isLastListed(now, id) {
 		order.ListBackups = slices.DeleteFunc(o.listingsFor(ctx, now, 0, 0), func(b *pb.ListedBackup) bool { return b.GetId() == id })
-		if len(order.GetListBackups()) == 0 && o.Cautious {
-			return fmt.Errorf("backup %d is the last that is listed, and no two keepers feed another; %w", id, ErrNeedsForce)
-		}
 	}
 	_, err = o.give(ctx, now, order)
 	return err

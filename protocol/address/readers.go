@@ -75,21 +75,30 @@ func (r Rights) MayDebit(key []byte) bool {
 	return protocol.CheckGrant(key, protocol.FindGrant(r.Grants, r.PaymentsKey, key), r.Now, pb.Right_RIGHT_DEBIT) == nil
 }
 
+// SpareHasEnded reports whether an address key's spare may have been kept with an operator's key that is replaced.
+func (r Rights) SpareHasEnded(key *pb.AddressKey) bool {
+	if spare, isNamed := SpareOf(key); isNamed {
+		return !bytes.Equal(spare.OperatorKey, r.OperatorKey())
+	}
+	return key != nil && len(r.Successions) > 0
+}
+
 // FormerReaders returns the readers of an address key that have no right to be. If the key names no spare,
 // a lone reader with no right is taken for it, unless the record shows that it has had one.
 func (r Rights) FormerReaders(key *pb.AddressKey) [][]byte {
 	others := slices.DeleteFunc(Readers(key), r.MayDebit)
 	switch spare, isNamed := SpareOf(key); {
-	case isNamed && bytes.Equal(spare.OperatorKey, r.OperatorKey()):
+	case r.SpareHasEnded(key):
+	case isNamed:
 		return slices.DeleteFunc(others, func(reader []byte) bool { return bytes.Equal(reader, spare.Key) })
-	case !isNamed && len(others) == 1 && !r.knows(others[0]):
+	case len(others) == 1 && !r.knows(others[0]):
 		return nil
 	}
 	return others
 }
 
 func (r Rights) knows(key []byte) bool {
-	return protocol.HasBeenOperators(key, r.FirstOperatorKey, r.Successions) || protocol.FindGrant(r.Grants, nil, key) != nil
+	return bytes.Equal(key, r.FirstOperatorKey) || protocol.FindGrant(r.Grants, nil, key) != nil
 }
 
 // CheckReaders refuses an address key to which no new address may be encrypted.

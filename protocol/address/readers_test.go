@@ -56,8 +56,10 @@ func TestEveryLossOfARightIsSeenWhicheverKeyIsTheSpare(t *testing.T) {
 func TestTheSpareEndsWithTheOperatorsKey(t *testing.T) {
 	key, rights := get(OpenRing(nil).NextKey(Spare{public("spare"), public("operator")}, public("payments"))), paying()
 	losses["Successions"].change(&rights)
-	if former := rights.FormerReaders(key); len(former) != 1 || !slices.Equal(former[0], public("spare")) {
-		t.Errorf("the former readers are %x", former)
+	for _, key.Earlier = range [][][]byte{key.GetEarlier(), nil} {
+		if former := rights.FormerReaders(key); len(former) != 1 || !slices.Equal(former[0], public("spare")) {
+			t.Errorf("with %d entries, the former readers are %x", len(key.GetEarlier()), former)
+		}
 	}
 }
 
