@@ -1,4 +1,4 @@
-# Six keepers with a backup, a relay and a host on one machine. docs/deployment.md says how to use it.
+# Six keepers with two backups, a relay and a host on one machine. docs/deployment.md says how to use it.
 name: assay
 
 x-image: &image
@@ -33,7 +33,8 @@ services:
       - |
         test -e founded && exit
         printf 'name,weight,balance,key\nfirst,1000,1000000000,%s\n' "$$(assay host init --dir /mnt/host)" >hosts.csv
-        assay init --deal --hosts hosts.csv --relay relay:7400 --backup /mnt/backup/record --sites a,a,b,b,c,c,a ${INIT_FLAGS:-} \
+        assay init --deal --hosts hosts.csv --relay relay:7400 --backup /mnt/backup-a/record --backup /mnt/backup-b/record \
+          --sites a,a,b,b,c,c,a ${INIT_FLAGS:-} \
           keeper-1:7400 keeper-2:7400 keeper-3:7400 keeper-4:7400 keeper-5:7400 keeper-6:7400
         for keeper in keeper-?; do
           mv $$keeper/keys $$keeper/data /mnt/$$keeper
@@ -55,14 +56,15 @@ services:
       - keeper-6:/mnt/keeper-6
       - relay:/mnt/relay
       - host:/mnt/host
-      - backup:/mnt/backup
+      - backup-a:/mnt/backup-a
+      - backup-b:/mnt/backup-b
 
-  keeper-1: {<<: *keeper, volumes: ["keeper-1:/data", "backup:/mnt/backup"]}
-  keeper-2: {<<: *keeper, volumes: ["keeper-2:/data", "backup:/mnt/backup"]}
-  keeper-3: {<<: *keeper, volumes: ["keeper-3:/data", "backup:/mnt/backup"]}
-  keeper-4: {<<: *keeper, volumes: ["keeper-4:/data", "backup:/mnt/backup"]}
-  keeper-5: {<<: *keeper, volumes: ["keeper-5:/data", "backup:/mnt/backup"]}
-  keeper-6: {<<: *keeper, volumes: ["keeper-6:/data", "backup:/mnt/backup"]}
+  keeper-1: {<<: *keeper, volumes: ["keeper-1:/data", "backup-a:/mnt/backup"]}
+  keeper-2: {<<: *keeper, volumes: ["keeper-2:/data", "backup-b:/mnt/backup"]}
+  keeper-3: {<<: *keeper, volumes: ["keeper-3:/data", "backup-a:/mnt/backup"]}
+  keeper-4: {<<: *keeper, volumes: ["keeper-4:/data", "backup-b:/mnt/backup"]}
+  keeper-5: {<<: *keeper, volumes: ["keeper-5:/data", "backup-a:/mnt/backup"]}
+  keeper-6: {<<: *keeper, volumes: ["keeper-6:/data", "backup-b:/mnt/backup"]}
 
   relay:
     <<: *node
@@ -83,7 +85,7 @@ services:
     healthcheck: {disable: true}
     # The root file system is read-only, and an export from the backup may need a temporary folder.
     environment: {TMPDIR: /data}
-    volumes: ["operator:/data", "backup:/mnt/backup"]
+    volumes: ["operator:/data", "backup-a:/mnt/backup-a", "backup-b:/mnt/backup-b"]
 
-# Payments wait for "backup". To outlive this machine, make it another machine's volume, with driver_opts.
-volumes: {operator: {}, backup: {}, keeper-1: {}, keeper-2: {}, keeper-3: {}, keeper-4: {}, keeper-5: {}, keeper-6: {}, relay: {}, host: {}}
+# Payments wait for both backups, and no keeper can write both. To outlive this machine, make them other machines' volumes, with driver_opts.
+volumes: {operator: {}, backup-a: {}, backup-b: {}, keeper-1: {}, keeper-2: {}, keeper-3: {}, keeper-4: {}, keeper-5: {}, keeper-6: {}, relay: {}, host: {}}

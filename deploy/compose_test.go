@@ -183,7 +183,9 @@ func TestTheComposeFilesCommandsPayItsHost(t *testing.T) {
 	if status := p.run("operator", "status"); !strings.Contains(status, bearsEverything) {
 		t.Errorf("the keepers bear too little:\n%s", status)
 	}
-	p.run("operator", "backups", "reach", "--confirmed", "deposit", "/mnt/backup/record")
+	for _, place := range []string{"/mnt/backup-a/record", "/mnt/backup-b/record"} {
+		p.run("operator", "backups", "reach", "--confirmed", "deposit", place)
+	}
 	p.wantVersion(version)
 }
 

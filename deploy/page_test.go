@@ -69,7 +69,7 @@ func followPage(t *testing.T, page, dir string, variables ...string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-euv", "-o", "pipefail", "-c", script)
-	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "no_proxy=127.0.0.1")
+	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "no_proxy=127.0.0.1", "ASSAY_WAIVE=")
 	shell.Env = append(shell.Env, variables...)
 	for _, name := range strings.Fields("K1 K2 K3 K4 K5 K6 K7 RELAY SITE") {
 		shell.Env = append(shell.Env, name+"="+freePair(t))
@@ -124,7 +124,7 @@ func TestDeploymentPageWorksAsWritten(t *testing.T) {
 	dir := t.TempDir()
 	followPage(t, "deployment.md", dir)
 	read := func(name string) string { return string(get(os.ReadFile(filepath.Join(dir, name)))) }
-	epochs := readBackup(t, filepath.Join(dir, "old-backup"))
+	epochs := readBackup(t, filepath.Join(dir, "old-backup-b"))
 	if len(epochs) < 4 {
 		t.Fatalf("only %d epochs settled", len(epochs))
 	}

@@ -70,6 +70,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [One judge for every order](one-judge.md) | Each field of an order has a guard, which sees it as it is sent and before it is drafted. |
 | [An order's ID belongs to its key's role](roles.md) | No key takes or voids another role's ID, and a repeat stays safe. |
 | [Only an order lists a backup](listed-backups.md) | Two feeders' words release a payment, and a refounding checks receipts. |
+| [Safe by default](safe-by-default.md) | A payment needs a backup and a delay, and a refounding evidence, unless the operator waives them. The guide keeps two backups. |
 | [Bans](bans.md) | Claims stop before an epoch begins, weight ends at the settlement, and the peak stays. Every procedure that a ban meets. |
 | [Notices, and a feed from now](notices.md) | New kinds of item go in a second feed, so that programs and cursors of version 6 go on working. |
 | [Voting power that can be proven](proven-weights.md) | A head in the summary that keepers sign outside the log, and one path for a row or its absence. |

@@ -151,7 +151,7 @@ func each(n int, do func(i int)) {
 // command runs assay, which must succeed, and returns its output.
 func (m *market) command(args ...string) []byte {
 	cmd := exec.Command(*assay, args...)
-	cmd.Env, cmd.Stderr = append(os.Environ(), "ASSAY_NETWORK="+m.layout.Network()), os.Stderr
+	cmd.Env, cmd.Stderr = append(os.Environ(), "ASSAY_NETWORK="+m.layout.Network(), "ASSAY_WAIVE=backup,delay"), os.Stderr
 	return must(cmd.Output())
 }
 

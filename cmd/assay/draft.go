@@ -125,13 +125,19 @@ func sendDraftCommand(network *networkFile) *cobra.Command {
 	var debitKeepers uint8
 	debitKeepersFlag(cmd, &debitKeepers)
 	force := cmd.Flags().Bool("force", false, "send an order whose own command would now need --force")
+	var waived waiver
+	waived.addFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return network.sendDraft(cmd, args, debitKeepers, *force)
+		safeguards, err := waived.leaves()
+		if err != nil {
+			return err
+		}
+		return network.sendDraft(cmd, args, debitKeepers, operator.Operator{Cautious: !*force, Safeguards: safeguards})
 	}
 	return cmd
 }
 
-func (n *networkFile) sendDraft(cmd *cobra.Command, args []string, debitKeepers uint8, force bool) error {
+func (n *networkFile) sendDraft(cmd *cobra.Command, args []string, debitKeepers uint8, o operator.Operator) error {
 	d, words, err := n.readDraft(args[0])
 	if err != nil {
 		return err
@@ -161,7 +167,7 @@ func (n *networkFile) sendDraft(cmd *cobra.Command, args []string, debitKeepers 
 		return err
 	}
 	defer c.Close()
-	o := operator.Operator{Client: c, Cautious: !force}
+	o.Client = c
 	answer, err := o.SendSigned(cmd.Context(), order)
 	if err != nil {
 		return safeToRepeat(err)

@@ -24,8 +24,9 @@ import (
 type initFlags struct {
 	remains
 	dir, name, hosts string
-	// newBackup is the place of the new network's own backup.
-	newBackup           string
+	// newBackups has the places of the new network's own backups.
+	newBackups          []string
+	waived              waiver
 	deal, force, shadow bool
 	relays              []string
 	sites               []string
@@ -57,13 +58,15 @@ system, until "assay go-live". The file then only says which hosts may claim.
 
 With --deal, give each keeper's HOST:PORT, or HOST:PORT,PEERHOST:PORT, in place of an
 invitation. All secrets are then made here, which suits a network on one machine.
---backup then starts a backup, lists it, and has every keeper feed it.
+--backup then starts a backup, lists it, and has the keepers feed it. Give two, and
+the keepers feed them in turn, so that none need be able to write both.
 
 With --from-backup, the new network takes over the accounts, weights, settings and
 order IDs of one whose keepers are lost. The backup's log is replayed, or a survivor's
 where that is longer, and the claims of the open epoch are refunded. It says how far
 the copy reaches. That is refused if it lacks a debit in --receipts or an order in
---confirmed, or ends over 20 s before --ended.`,
+--confirmed, or ends over 20 s before --ended. Nothing else shows that a copy is
+the last, so it needs one of the first two, or --waive evidence.`,
 		Example: `  assay init --dir market --hosts hosts.csv --sites ams,ams,fra,fra,lon,lon $(cat k[1-6].invitation)
   assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:74{1..6}0`,
 		Args: cobra.RangeArgs(1, protocol.MaxKeepers),
@@ -77,7 +80,8 @@ the copy reaches. That is refused if it lacks a debit in --receipts or an order 
 	f.addSurvivorFlags(cmd)
 	flags.TimeVar(&f.ended, "ended", time.Time{}, []string{time.RFC3339}, "with --from-backup, the `time` at which the old network failed, as in 2027-01-31T14:05:00Z (default: now, if keepers streamed to a backup)")
 	f.addEvidenceFlags(cmd)
-	flags.StringVar(&f.newBackup, "backup", "", "with --deal, start the backup that payments wait for at an empty `place`, which is a folder or s3://...")
+	f.waived.addFlag(cmd)
+	flags.StringArrayVar(&f.newBackups, "backup", nil, "with --deal, start a backup that payments wait for at an empty `place`, which is a folder or s3://...; may be repeated")
 	flags.BoolVar(&f.shadow, "shadow", false, "run with no funds, fees or rewards until assay go-live")
 	flags.BoolVar(&f.deal, "deal", false, "make the keepers' secrets on this machine")
 	flags.StringArrayVar(&f.relays, "relay", nil, "with --deal, also list a relay at `HOST:PORT` and make its keys; may be repeated")
@@ -102,7 +106,7 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if len(f.relays) > 0 && !f.deal {
 		return errors.New("--relay needs --deal; otherwise run `assay relays add` once the keepers are up")
 	}
-	if f.newBackup != "" && !f.deal {
+	if len(f.newBackups) > 0 && !f.deal {
 		return errors.New("--backup needs --deal; otherwise start the keepers with --backup, and run `assay backups add`")
 	}
 	if len(f.receipts)+len(f.confirmed) > 0 && f.backup == "" {
@@ -124,13 +128,13 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if objection := operator.CheckPay(start.Params); objection != nil && !f.force {
 		return fmt.Errorf("%w; add --force if you mean it", objection)
 	}
-	var first backup.First
-	if f.newBackup != "" {
-		if first, err = backup.PlanFirst(f.newBackup); err != nil {
-			return fmt.Errorf("--backup: %w", err)
-		}
+	firsts, err := backup.PlanFirst(f.newBackups, len(keepers))
+	if err != nil {
+		return fmt.Errorf("--backup: %w", err)
 	}
-	start.Backup = first.ID
+	for _, first := range firsts {
+		start.Backups = append(start.Backups, first.ID)
+	}
 	layout := setup.Layout(f.dir)
 	plan := setup.Plan{Name: f.name, Genesis: func(roster *pb.Roster) (*pb.Checkpoint, error) {
 		return start.Genesis(roster, layout.Hosts())
@@ -144,7 +148,7 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if err != nil {
 		return err
 	}
-	if f.newBackup != "" {
+	for _, first := range firsts {
 		if err := first.Begin(cmd.Context(), founded.Network, founded.Genesis); err != nil {
 			return fmt.Errorf("--backup: %w; found the network again, in another --dir", err)
 		}
@@ -174,6 +178,9 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report str
 	start, report, err = f.succeed(cmd.Context())
 	if err != nil {
 		return nil, "", badIfDamaged(err)
+	}
+	if err := f.checkHasEvidence(f.waived); err != nil {
+		return nil, "", err
 	}
 	kind := start.Params.GetPuzzle()
 	module, err := f.params.apply(cmd.Context(), start.Params, load.From(start.Module))
@@ -231,7 +238,9 @@ func (f *initFlags) foundHere(_ context.Context, layout setup.Layout, plan setup
 	}
 	plan.Configure = func(id uint64) error {
 		home := dealtHome(layout, id)
-		home.Backup = f.newBackup
+		if count := uint64(len(f.newBackups)); count > 0 {
+			home.Backup = f.newBackups[(id-1)%count]
+		}
 		return home.WriteConfig()
 	}
 	return setup.Deal(string(layout), plan)
@@ -269,8 +278,8 @@ func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Sta
 			fmt.Fprintf(w, "%d of the hosts %s.\n", note.hosts, note.text)
 		}
 	}
-	if f.newBackup == "" {
-		fmt.Fprintln(w, "It has no backup yet. Start the keepers with the same --backup, and run: assay backups add --network", layout.Network())
+	if len(f.newBackups) == 0 {
+		fmt.Fprintln(w, "It has no backup yet, so it pays nothing. Start half of the keepers with one --backup and half with another, and run: assay backups add --network", layout.Network())
 	}
 	fmt.Fprintf(w, "Hosts join by the network's ID: %x\n", protocol.NetworkID(founded.Network))
 	fmt.Fprintf(w, "Publish %s. Keep %s and %s secret, and back them up.\nOnce keepers and hosts run, begin epoch 1 with: assay release --network %[1]s\n",

@@ -27,6 +27,7 @@ type operating struct {
 	paymentsKeyFile string
 	// debitKeepers is 0, or how many keepers a debit is to wait for.
 	debitKeepers uint8
+	waived       waiver
 }
 
 // operation is what such a command does.
@@ -119,13 +120,17 @@ func (f *operating) connect(cmd *cobra.Command, keyText string, direct bool, act
 	if err != nil {
 		return fmt.Errorf("only the operator's key can do this: %w", err)
 	}
+	safeguards, err := f.waived.leaves()
+	if err != nil {
+		return err
+	}
 	direct = direct || protocol.HasBeenOperators(key.Public, network.GetOperatorKey(), network.GetSuccessions())
 	c, err := f.network.connectWith(client.Options{Direct: direct, DebitKeepers: int(f.debitKeepers)})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	o := operator.Operator{Client: c, Signer: setup.OperatorSigner(nil, c.Network(), c.Successions()), Courier: f.courier(cmd)}
+	o := operator.Operator{Client: c, Signer: setup.OperatorSigner(nil, c.Network(), c.Successions()), Courier: f.courier(cmd), Safeguards: safeguards}
 	err = act(o.With(key))
 	if errors.Is(err, signing.ErrDrafted) {
 		return nil

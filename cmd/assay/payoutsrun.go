@@ -63,6 +63,7 @@ func payoutsRunCommand() *cobra.Command {
 	flags.BoolVar(&config.Reconcile, "reconcile", false, "debit again what the record has lost, and read back what the folder has lost")
 	metricsFile := flags.String("metrics-file", "", "write metrics to this `file`, for node_exporter's textfile collector")
 	debitKeepersFlag(cmd, &f.debitKeepers)
+	f.waived.addFlag(cmd)
 	cobra.CheckErr(cmp.Or(cmd.MarkFlagRequired("bank"), cmd.MarkFlagRequired("payments-key")))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var report *payout.Report

@@ -262,3 +262,25 @@ func TestARepeatedRetirementWaitsForTheBackup(t *testing.T) {
 	noError(t, os.Rename(folder+"-away", folder))
 	expectOn(t, c, classCommand(), 0, "", "retire", "old")
 }
+
+func TestInitGivesEachKeeperOneOfTwoBackups(t *testing.T) {
+	t.Parallel()
+	places := []string{filepath.Join(t.TempDir(), "a"), filepath.Join(t.TempDir(), "b")}
+	layout, keepers := setup.Layout(t.TempDir()), strings.Fields("127.0.0.1:7410 127.0.0.1:7420 127.0.0.1:7430 127.0.0.1:7440")
+	found := func(second string, keepers []string) error {
+		_, err := outputOf(initCommand(), append([]string{"--dir", string(layout), "--backup", places[0], "--backup", second, "--deal"}, keepers...)...)
+		return err
+	}
+	if found(places[1], keepers[:3]) == nil || found(places[0], keepers) == nil {
+		t.Error("it starts a backup that would have one feeder, or two in one place")
+	}
+	noError(t, found(places[1], keepers))
+	if _, genesis, err := (&networkFile{layout.Network()}).readWithGenesis(""); len(genesis.GetListedBackups()) != 2 {
+		t.Errorf("the genesis lists %v (%v)", genesis.GetListedBackups(), err)
+	}
+	for i := range uint64(len(keepers)) {
+		if fed, err := config.Path(dealtHome(layout, i+1).ConfigFile(), "backup"); fed != places[i%2] {
+			t.Errorf("keeper %d feeds %q (%v)", i+1, fed, err)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"kestrelgrid.example/assay/internal/operator"
@@ -16,6 +17,16 @@ import (
 
 // mostNamed is how many orders a message names.
 const mostNamed = 5
+
+// checkHasEvidence refuses to take a copy on trust.
+func (r remains) checkHasEvidence(waived waiver) error {
+	needed, err := waived.leaves()
+	if err != nil || len(r.receipts)+len(r.confirmed) > 0 || !slices.Contains(needed, operator.Evidence) {
+		return err
+	}
+	return operator.Evidence.Lacking("nothing shows that this copy has the last confirmed orders: " +
+		"give --receipts the folder of your payouts, and --confirmed the ID of your last deposit")
+}
 
 // checkEvidence refuses books that lack an order which the operator knows to have succeeded. It returns a sentence on what it has checked.
 func (r remains) checkEvidence(books *pb.Checkpoint, done operator.PastOrders) (string, error) {

@@ -58,6 +58,7 @@ receipt. Among five, --keepers 3 lets it go on, though a liar could then have it
 		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`, and the ID to FILE.id; a repeat gives the same")
 		cmd.Flags().BoolVar(deposit, "deposit", false, "leave the earnings, as when a credit is taken back")
 		debitKeepersFlag(cmd, &f.debitKeepers)
+		f.waived.addFlag(cmd)
 		cmd.MarkFlagsMutuallyExclusive("deposit", "earnings")
 		cmd.MarkFlagsMutuallyExclusive("deposit", "payments-key")
 		cmd.MarkFlagsMutuallyExclusive("payments-key", "operator-key")

@@ -33,9 +33,9 @@ type Start struct {
 	// Module is the one that Params names, if any.
 	Module   []byte
 	Accounts []*pb.Account
-	// Backup, if it is not 0, is the ID of one that is listed from the start. Before rules 7 its keepers list it.
-	Backup uint64
-	orders []*pb.PastOrder
+	// Backups has the IDs of those that are listed from the start. Before rules 7 their keepers list them.
+	Backups []uint64
+	orders  []*pb.PastOrder
 	// formerGrants has what keys spent in the last network.
 	formerGrants []*pb.Grant
 	// payoutDelayMs and addressKeys are the last network's.
@@ -175,8 +175,10 @@ func (s *Start) Genesis(roster *pb.Roster, dir string) (*pb.Checkpoint, error) {
 	genesis.PayoutDelayMs, genesis.AddressKeys, genesis.FormerGrants = s.payoutDelayMs, s.addressKeys, s.formerGrants
 	genesis.Shadow = s.shadow
 	genesis.Version = cmp.Or(s.rules, protocol.Version)
-	if s.Backup != 0 && genesis.GetVersion() >= protocol.Version7 {
-		genesis.ListedBackups = []*pb.ListedBackup{{Id: s.Backup}}
+	if genesis.GetVersion() >= protocol.Version7 {
+		for _, id := range slices.Sorted(slices.Values(s.Backups)) {
+			genesis.ListedBackups = append(genesis.ListedBackups, &pb.ListedBackup{Id: id})
+		}
 	}
 	return genesis, cmp.Or(protocol.CheckVersion("the backup", genesis.GetVersion()), load.CheckRules(s.Module, genesis.GetVersion()))
 }

@@ -42,6 +42,17 @@ func (o Operator) CheckPayout(ctx context.Context) error {
 	return o.checkSafeguards(now, true)
 }
 
+// checkNewDebit passes any other order. Its refusal is not final, since an earlier try may have had a waiver.
+func (o Operator) checkNewDebit(now *pb.GetSettingsResponse, order *pb.Order) error {
+	if !slices.ContainsFunc(order.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 }) {
+		return nil
+	}
+	if err := o.checkSafeguards(now, order.GetEarnings()); err != nil {
+		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this try has debited nothing: %v", err)
+	}
+	return nil
+}
+
 func (o Operator) checkSafeguards(now *pb.GetSettingsResponse, takesEarnings bool) error {
 	var lacking []error
 	isListed := func(b *pb.Backup) bool { return !b.GetUnlisted() }

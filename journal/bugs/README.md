@@ -310,6 +310,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 130 | [An old roster forked six keepers](130-an-old-roster-forked-six-keepers.md) |
 | 131 | [One restart hid an old disk from `assay vouch`](131-a-restart-hid-an-old-disk.md) |
 | 132 | [A backup passed on no evidence](132-backup-on-no-evidence.md) |
+| 133 | [The defaults lost money](133-defaults-lost-money.md) |
 | 134 | [Keys that had lost their right read new payout addresses](134-former-readers.md) |
 | 135 | [`go-live` misread files](135-go-live-misread-files.md) |
 | 136 | [Guards on orders had gaps](136-gaps-in-guards.md) |

@@ -227,7 +227,7 @@ func payOut(ctx context.Context, binary string, st *stage.Stage) (payments []*hi
 		again() { until "$@"; do [ $? = 3 ] || return; done; }
 		again assay keys payments "$(assay keys new payments.key)" && again assay payouts run --bank "$0" --payments-key payments.key`
 	shell := exec.CommandContext(ctx, "bash", "-c", steps, bank)
-	shell.Dir, shell.Env = string(st.Folder), append(os.Environ(), "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"), "ASSAY_NETWORK="+st.Layout.Network())
+	shell.Dir, shell.Env = string(st.Folder), append(os.Environ(), "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"), "ASSAY_NETWORK="+st.Layout.Network(), "ASSAY_WAIVE=backup,delay")
 	if out, err := shell.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("the payout: %w\n%s", err, out)
 	}

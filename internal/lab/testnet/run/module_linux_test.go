@@ -75,8 +75,8 @@ group = [
 	if out, _ := backup.CombinedOutput(); backup.ProcessState.ExitCode() != 3 || !bytes.Contains(out, []byte("no keeper with a quorum")) {
 		t.Fatalf("the backup ends with %v:\n%s", backup.ProcessState, out)
 	}
-	runIn(t, dir, "init --from-backup backup --dir same --cost 2 --deal 127.0.0.1:7400")
-	runIn(t, dir, "init --from-backup backup --dir other --puzzle argon2id --cost 8 --min-score 256 --deal 127.0.0.1:7400")
+	runIn(t, dir, "init --from-backup backup --waive evidence --dir same --cost 2 --deal 127.0.0.1:7400")
+	runIn(t, dir, "init --from-backup backup --waive evidence --dir other --puzzle argon2id --cost 8 --min-score 256 --deal 127.0.0.1:7400")
 	module, _ := os.ReadFile("../../../../puzzle/wasm/wasmtest/modules/mix.wasm")
 	for name, want := range map[string][]byte{"same": module, "other": nil} {
 		layout := setup.Layout(filepath.Join(dir, name))

@@ -1,0 +1,26 @@
+# Safe by default
+
+**The problem.** A model that compared the documents with the promises found that a market which changed no setting could lose money in four ways ([bug 133](bugs/133-defaults-lost-money.md)).
+Each had a setting that prevented it, and a warning. A warning is no fix.
+
+**Chosen.** Three safeguards, and one way to waive them: `--waive backup,delay,evidence`, or the same in `ASSAY_WAIVE`.
+The two for payments are checked in `Operator.send`, which every order passes, drafted or not.
+A refusal there exits with 3, since 2 would promise that no earlier try can count, and an earlier try may have had the waiver.
+
+None of the other designs was built. They were weighed by what they would break.
+
+| design | why not |
+| --- | --- |
+| The genesis lists the placeholder backup 0, so that keepers hold their answers until a backup is listed or forgotten. | It holds credits and settings too, after carrying them out. Networks that run today get nothing. |
+| Keepers refuse a debit at admission, unless their config waives it. | It would also cover programs that sign debits themselves. But a keeper of version 7 would admit what its neighbour refuses, and the waiver would be six keepers' word, not the operator's. |
+| A waiver on the record. | That needs new rules. |
+| `init --deal` counts as the waiver. | Nearly every earlier test case would have gone on unchanged. But `compose.yaml` founds a real network in that way, and nobody who types `--deal` has said that payments may be lost. |
+| A typed `--ended`, or a survivor, counts as evidence. | A copy from the last 20 s passes the first, and a survivor may be an old disk. |
+
+**Two backups.** The guide, the unit and the compose file now give each keeper one of two. The code had allowed that since [only an order lists a backup](listed-backups.md), but a keeper would not begin a backup in an empty folder once two others fed any.
+It now refuses only while one is listed. That is enough, since no debit is made before.
+
+**What it costs.** Twice the room for backups. Payments wait if two of one backup's three feeders are down, though the record runs; a lost site takes only one of each.
+A network with no backup or delay stops paying at the upgrade, until its operator sets them or waives them.
+
+**What is left.** Hosts' and owners' orders have no receipt that the operator holds, so a copy from after the operator's last order can lack them. Entries in a backup still have no proof of their commit, so a faulty keeper can forge the one that it feeds.
