@@ -118,9 +118,8 @@ func (s *seededPayer) moveTheBankOn() {
 
 // letAMonthPass also leaves the machine's clock that much further behind. The bank keeps only the returns that no run has credited.
 func (s *seededPayer) letAMonthPass() {
-	const gap = 31 * 24 * time.Hour
-	s.Advance(gap)
-	s.ahead += gap
+	s.Advance(overAMonth)
+	s.ahead += overAMonth
 	s.rewriteBank(slices.DeleteFunc(s.payments(), func(m payment) bool {
 		s.old[m.id] = true
 		if m.state == "returned" && get(s.Client.GetSettings(s.t.Context(), &pb.GetSettingsRequest{OrderId: m.id})).GetOrder() == nil {

@@ -52,8 +52,7 @@ func TestARunThatCannotStartAlerts(t *testing.T) {
 
 func TestTheUnitAlertsForARunThatWritesNothing(t *testing.T) {
 	t.Parallel()
-	p := payer{t: t, dir: t.TempDir()}
-	p.Cluster = keepertest.New(t, keepertest.Options{})
+	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
 	line := regexp.MustCompile(`(?m)^ExecStopPost=(.*)`).FindStringSubmatch(readText("systemd/assay-payouts.service"))[1]
 	line = strings.NewReplacer("$$", "$", "/var/lib/assay-metrics/", "").Replace(line)
 	p.alertsAfter("SERVICE_RESULT=oom-kill "+line, 0).wantFiring("AssayPayoutsFailing")

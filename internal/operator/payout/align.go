@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
@@ -136,20 +137,26 @@ func (r *run) checkPlan(ctx context.Context, h heading) error {
 
 // findGaps looks for files that are missing before the newest. Those that are older than the watch may have been removed on purpose.
 func (r *run) findGaps(ctx context.Context) error {
-	has := map[uint64]bool{}
+	made := map[uint64]time.Time{}
 	for _, h := range r.headings {
-		has[h.Number] = true
+		made[h.Number] = h.Made
 	}
 	for number := r.last; number > 0; number-- {
-		if has[number] {
+		if at, hasFile := made[number]; hasFile && r.isRecent(at) {
 			continue
+		} else if hasFile {
+			return nil
 		}
 		past, err := r.Payer.PastDebit(ctx, numberedID(number))
 		if err != nil || past == nil {
 			return err
 		}
-		if stamp, err := r.stampOf(ctx, past); err != nil || !r.isRecent(stamp) {
-			return err
+		stamp, err := r.stampOf(ctx, past)
+		if err != nil {
+			r.unfinished("%s lacks the payout %q, whose age the keepers do not tell: %w", r.Dir, numberedID(number), err)
+		}
+		if !r.isRecent(stamp) {
+			return nil
 		}
 		if err := r.restore(ctx, number, past); err != nil {
 			return err

@@ -79,14 +79,14 @@ func (r *run) readDebit(ctx context.Context, p *payout) (time.Time, error) {
 	if past == nil {
 		return time.Time{}, r.errLostDebit(p)
 	}
+	// An old epoch's files may be lost, which must not stop all pay.
 	stamp, err := r.stampOf(ctx, past)
-	if err == nil {
-		err = r.orders.reach(ctx, r.Payer.Client, past.GetEpoch())
-	}
 	if err != nil {
-		// An old epoch's files may be lost, which must not stop all pay.
-		r.unfinished("the payout %q is not checked against the orders since epoch %d: %w", p.ID, past.GetEpoch(), err)
+		r.unfinished("the payout %q cannot be dated: %w", p.ID, err)
 		return time.Time{}, nil
+	}
+	if err := r.orders.reach(ctx, r.Payer.Client, past.GetEpoch()); err != nil {
+		r.unfinished("the payout %q is not checked against the orders since epoch %d: %w", p.ID, past.GetEpoch(), err)
 	}
 	if p.LastNews.Before(stamp) {
 		p.LastNews = stamp

@@ -53,21 +53,23 @@ func dateOf(h heading, stamp, now time.Time) time.Time {
 type orderIDs struct {
 	from uint64
 	has  map[string]bool
+	// failure is why they could not be read. A run tries once, as each try would wait as long.
+	failure error
 }
 
 // reach reads back to an epoch.
 func (ids *orderIDs) reach(ctx context.Context, c *client.Client, epoch uint64) error {
-	var last uint64 // the open one
-	if epoch = max(epoch, 1); ids.has == nil {
-		ids.has = map[string]bool{}
-	}
+	epoch = max(epoch, 1)
 	if ids.from > 0 && ids.from <= epoch {
 		return nil
-	} else if ids.from > 0 {
-		last = ids.from - 1
 	}
+	if ids.failure != nil {
+		return ids.failure
+	}
+	last := max(ids.from, 1) - 1 // 0 is the open epoch
 	for order, err := range c.Orders(ctx, epoch, last) {
 		if err != nil {
+			ids.failure = err
 			return err
 		}
 		ids.has[order.GetOrder().GetId()] = true

@@ -94,7 +94,10 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	defer lock.Close()
-	r := &run{Config: config, folder: folder(config.Dir), network: fmt.Sprintf("%x", protocol.NetworkID(config.Payer.Client.Network())), cameBack: map[key]bool{}}
+	r := &run{
+		Config: config, folder: folder(config.Dir), network: fmt.Sprintf("%x", protocol.NetworkID(config.Payer.Client.Network())),
+		orders: orderIDs{has: map[string]bool{}}, cameBack: map[key]bool{},
+	}
 	err = r.pass(ctx)
 	since, unread := r.folder.dueSince()
 	r.DueSince = since
