@@ -164,10 +164,10 @@ func TestNoDebitPublishesAnAddress(t *testing.T) {
 	file := func(field string) string {
 		return fileHolding(t, fmt.Sprintf("key,amount,signed_address\n%s,5,%s\n", due[0]["key"], due[0][field]))
 	}
-	epoch, clear := s.c.Epoch().GetNumber(), "debit --id x --csv "+file("address")
-	s.expect(clear, exitBadInput, "is no tag")
-	s.expect(clear+" --force", exitBadAnswer, "1 of 1 rows are left out")
-	s.expect(clear, exitBadAnswer, "1 of 1 rows are left out")
+	epoch, inClear := s.c.Epoch().GetNumber(), "debit --id x --csv "+file("address")
+	s.expect(inClear, exitBadInput, "is no tag")
+	s.expect(inClear+" --force", exitBadAnswer, "1 of 1 rows are left out")
+	s.expect(inClear, exitBadAnswer, "1 of 1 rows are left out")
 	unjudged := &pb.Order{Id: "y", Epoch: epoch, SkipShort: true, Transfers: []*pb.Transfer{{Host: s.c.Hosts[0].Public(), Debit: 1, Address: "secret@bank"}}}
 	if _, err := s.c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: s.c.Operator.Order(unjudged)}); !strings.Contains(fmt.Sprint(err), "would publish") {
 		t.Errorf("the keepers answer %v", err)
