@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -254,13 +255,24 @@ func TestALoneKeepersDiskFromDuringItsChangeDoesNotRunAlone(t *testing.T) {
 	c.Stop(1)
 	c.Stop(2)
 	c.Start(1)
-	c.Until("it has given up looking for others", func() bool {
-		s := c.Status(1)
-		if s.GetLeader() == 1 {
-			t.Fatalf("the old disk leads alone: %v", s)
+	waitsAndSays := func(phrase string) func() bool {
+		return func() bool {
+			s := c.Status(1)
+			if s.GetLeader() == 1 {
+				t.Fatalf("the old disk leads alone: %v", s)
+			}
+			return strings.Contains(s.GetWaiting(), phrase)
 		}
-		return strings.Contains(s.GetWaiting(), "the record needs")
-	})
+	}
+	c.Until("it knows by its floor", waitsAndSays("an old copy"))
+
+	// A key folder of version 7 has none, so only the network file names the other keeper.
+	c.Stop(1)
+	if err := os.Remove(floorOf(t, c, 1)); err != nil {
+		t.Fatal(err)
+	}
+	c.Start(1)
+	c.Until("it has given up looking for others", waitsAndSays("the record needs"))
 }
 
 func TestALoneKeeperRestartsBeforeItsFileShowsThatAChangeIsUndone(t *testing.T) {

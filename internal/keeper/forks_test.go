@@ -68,19 +68,24 @@ func TestASnapshotOfAnotherHistoryHaltsAKeeperForGood(t *testing.T) {
 	expectHaltForGood(t, c, 1, "lacks this keeper's entry")
 }
 
-func TestADamagedFloorIsNamed(t *testing.T) {
-	c := keepertest.New(t, keepertest.Options{})
-	c.Stop(1)
-	floors := get(filepath.Glob(c.Layout.Keys(1).Path("floor.*")))
+func floorOf(t *testing.T, c *keepertest.Cluster, id uint64) string {
+	floors := get(filepath.Glob(c.Layout.Keys(id).Path("floor.*")))
 	if len(floors) != 1 {
 		t.Fatalf("the key folder has the floors %v", floors)
 	}
-	stored := get(os.ReadFile(floors[0]))
+	return floors[0]
+}
+
+func TestADamagedFloorIsNamed(t *testing.T) {
+	c := keepertest.New(t, keepertest.Options{})
+	c.Stop(1)
+	floor := floorOf(t, c, 1)
+	stored := get(os.ReadFile(floor))
 	stored[len(stored)/2] ^= 1
-	if err := os.WriteFile(floors[0], stored, 0o600); err != nil {
+	if err := os.WriteFile(floor, stored, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := keeper.Open(c.Config(1)); err == nil || !strings.Contains(err.Error(), floors[0]) || strings.Contains(err.Error(), "aside") {
+	if _, err := keeper.Open(c.Config(1)); err == nil || !strings.Contains(err.Error(), floor) || strings.Contains(err.Error(), "aside") {
 		t.Errorf("a start gives %v", err)
 	}
 }

@@ -95,8 +95,8 @@ func (m machine) Prepare(ctx context.Context, from uint64, snapshot []byte) erro
 	if foreign, is := errors.AsType[epochs.ForeignError](err); is && !foreign.OtherNetwork {
 		err = fmt.Errorf("%w: %w", engine.ErrForked, err)
 	}
-	if own := m.core.View(); err == nil && m.mender.Contradicts(ctx, own) {
-		err = fmt.Errorf("%w: the history behind keeper %d's snapshot lacks this keeper's entry %d", engine.ErrForked, from, own.Index())
+	if err == nil {
+		err = m.mender.CheckContinues(ctx, m.core.View())
 	}
 	// No further try, from any keeper, can end otherwise.
 	if errors.Is(err, archive.ErrCannotStore) || errors.Is(err, engine.ErrForked) || epochs.IsForeign(err) {

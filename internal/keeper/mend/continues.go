@@ -1,9 +1,12 @@
 package mend
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
+	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/storage/archive"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -13,24 +16,31 @@ import (
 // errEntryPassed ends the reading of an epoch.
 var errEntryPassed = errors.New("the rest is not needed")
 
-// Contradicts reports whether the epochs that Fill has copied lack the last entry of this keeper's own ledger, so that their
-// snapshot would replace one history with another. It takes two keepers' word, since a replay does not check every entry.
-func (m *Mender) Contradicts(ctx context.Context, own *ledger.View) bool {
+// CheckContinues looks for the last entry of this keeper's own ledger in the epochs that Fill has copied, so that no snapshot replaces
+// one history with another. A replay does not check every entry, so it takes two keepers' word that the entry is lacking.
+// The error then matches engine.ErrForked. After any other, a later try may tell.
+func (m *Mender) CheckContinues(ctx context.Context, own *ledger.View) error {
 	number := own.Number()
 	if own.Index() == own.Before().GetIndex() {
 		number--
 	}
 	if own.Rules() < protocol.Version7 || number < m.Core.LastArchived().GetEpoch() {
-		return false // Fill has traced what is archived
+		return nil // Fill has traced what is archived
 	}
 	holds, err := m.holdsEntry(number, own.Index(), own.Now())
-	if err == nil && !holds {
-		err = m.secondRecord(ctx, number)
-	}
 	if err != nil {
 		m.Logger.Warn("cannot compare this keeper's last entry with the others' history", "epoch", number, "reason", err)
+		return nil // an epoch that is lost must not stop a refill
 	}
-	return err == nil && !holds
+	if holds {
+		return nil
+	}
+	lack := fmt.Sprintf("the others' epoch %d lacks this keeper's entry %d", number, own.Index())
+	err = m.secondRecord(ctx, number)
+	if errors.Is(err, archive.ErrBadCopy) {
+		return nil // its donor has changed the copy
+	}
+	return fmt.Errorf("%w: %s", cmp.Or(err, engine.ErrForked), lack)
 }
 
 func (m *Mender) holdsEntry(number, index uint64, stamp int64) (holds bool, _ error) {
@@ -51,11 +61,9 @@ func (m *Mender) holdsEntry(number, index uint64, stamp int64) (holds bool, _ er
 // secondRecord returns nil if two other keepers have an epoch's record as it is stored here.
 func (m *Mender) secondRecord(ctx context.Context, number uint64) error {
 	f := archive.File{Epoch: number, Part: archive.Record}
-	return m.Archive.Check(f, func(table *archive.Table) error {
-		fingerprint, err := m.Core.Store().Fingerprint(f, table)
-		if err != nil {
-			return err
-		}
-		return m.findSecond(ctx, new(donors), ownBucket, f, string(fingerprint))
-	})
+	fingerprint, err := m.Core.Store().FingerprintOfOwn(f)
+	if err != nil {
+		return err
+	}
+	return m.findSecond(ctx, new(donors), ownBucket, f, string(fingerprint))
 }
