@@ -14,7 +14,7 @@ import (
 // Export yields all that is needed to recompute a settled epoch. Every keeper
 // sends the same items, so after a failure it goes on where it was cut. If one
 // no longer holds the epoch's openings, it asks the others. An error ends it.
-// Through a relay it ends with no error only if it is whole, but its content is the relay's word.
+// Through a relay it ends with no error only if it is whole. Its content is one server's word: see [Client.CheckCheckpoint] and [Client.EachServer].
 func (c *Client) Export(ctx context.Context, epoch uint64) iter.Seq2[*pb.ExportResponse, error] {
 	return c.export(ctx, &pb.ExportRequest{Epoch: epoch})
 }
@@ -67,7 +67,7 @@ func (c *Client) ExportMessages(ctx context.Context, request *pb.ExportRequest) 
 			})
 		}
 		err := c.stream(ctx, request, resume)
-		if (isKeepersRefusal(err) || relayed.refused) && c.only == 0 {
+		if (isKeepersRefusal(err) || relayed.refused) && c.only == 0 && c.pinned == nil {
 			err = c.searchKeepers(ctx, request, resume)
 		}
 		if err != nil && !errors.Is(err, errStop) {

@@ -143,9 +143,16 @@ func (f *follower) askOwnServer(ctx context.Context) {
 func (f *follower) askEachKeeper(ctx context.Context) {
 	for turn := 0; ctx.Err() == nil; turn++ {
 		sleep(ctx, feedCheckPause)
-		if keepers := f.client.Keepers(); !f.client.isAlone() {
-			_ = f.drain(ctx, f.client.unobserved().Via(keepers[turn%len(keepers)].GetId())) // the next keeper may do better
+		if f.client.isAlone() {
+			continue
 		}
+		source, done := f.client.unobserved(), func() {}
+		if source.route.current().relay { // or the home relay could hold both sources
+			source, done = source.bySecondPath(nil)
+		}
+		keepers := source.Keepers()
+		_ = f.drain(ctx, source.Via(keepers[turn%len(keepers)].GetId())) // the next keeper may do better
+		done()
 	}
 }
 

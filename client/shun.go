@@ -36,6 +36,11 @@ func (c *Client) without(keepers []uint64) (_ *Client, done func()) {
 	if !c.route.current().relay || !c.cluster.confirmation.forHost.Load() {
 		return c.besideHome(keepers)
 	}
+	return c.bySecondPath(keepers)
+}
+
+// bySecondPath is besideHome for a client whose calls begin at another server than its home, if there is one. That connection is kept.
+func (c *Client) bySecondPath(keepers []uint64) (_ *Client, done func()) {
 	paths := c.route.keepSpare()
 	return c.beginningAt(paths[min(1, len(paths)-1):], keepers)
 }

@@ -159,6 +159,10 @@ func (t *tally[T]) askMore(ctx context.Context, news opinion[T], listed []*pb.Ke
 	case t.isIdle() || t.isLate:
 		t.named, t.timer = map[uint64]bool{}, time.After(loneWait+t.slack+t.held)
 		go t.client.seekRosterInForce(ctx)
+		// The home relay carries all those questions, and could hold them until a lone word is taken.
+		if t.alone != nil && t.client.route.current().relay {
+			t.askBy(ctx, t.client.bySecondPath, slices.Collect(maps.Keys(t.heard)))
+		}
 	}
 	t.askAll(ctx, listed)
 }
@@ -226,6 +230,10 @@ func (t *tally[T]) askOneBut(ctx context.Context, keepers []uint64) {
 	if t.proven == nil { // no answer will do alone, so a second path would only be another that may hang
 		without = t.client.besideHome
 	}
+	t.askBy(ctx, without, keepers)
+}
+
+func (t *tally[T]) askBy(ctx context.Context, without func([]uint64) (*Client, func()), keepers []uint64) {
 	t.begin(ctx, func() opinion[T] {
 		others, done := without(keepers)
 		defer done()

@@ -138,10 +138,10 @@ func (n *networkFile) connectToShow(options client.Options) (*client.Client, err
 		return nil, err
 	}
 	var warning sync.Once
-	options.Unconfirmed = func(keeper uint64) {
-		warning.Do(func() {
-			slog.Warn("no other keeper can be reached, so this rests on one keeper's word; check it with `assay status` once more answer", "keeper", keeper)
-		})
-	}
+	options.Unconfirmed = func(keeper uint64) { warning.Do(func() { warnOfLoneWord(keeper) }) }
 	return client.New(network, options)
+}
+
+func warnOfLoneWord(keeper uint64) {
+	slog.Warn("no other keeper can be reached, so this rests on one keeper's word; check it with `assay status` once more answer", "keeper", keeper)
 }

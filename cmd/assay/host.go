@@ -128,7 +128,7 @@ func (f *hostFlags) open() (*machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.Open(f.network.path, client.Options{Spread: keys.Public(key)})
+	c, err := client.Open(f.network.path, client.Options{Spread: keys.Public(key), Unconfirmed: warnOfLoneWord})
 	if err != nil {
 		return nil, err
 	}

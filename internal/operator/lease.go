@@ -3,9 +3,11 @@ package operator
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -90,7 +92,12 @@ func (o Operator) keysByNameIn(ctx context.Context, epoch uint64) (map[string][]
 	}
 	keys := map[string][]byte{}
 	for item, err := range o.Client.ExportWithoutOpenings(ctx, epoch) {
-		if err != nil {
+		if before := item.GetBefore(); before != nil {
+			err = o.Client.CheckCheckpoint(ctx, epoch, before)
+		} else if after := item.GetAfter(); after != nil {
+			err = o.Client.CheckCheckpoint(ctx, epoch+1, after)
+		}
+		if err != nil && !errors.Is(err, client.ErrNoCheckpointHash) {
 			return nil, err
 		}
 		for _, a := range slices.Concat(item.GetBefore().GetAccounts(), item.GetAfter().GetAccounts()) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -85,8 +86,28 @@ func hasContentOf(order *pb.Order, past *pb.PastOrder) bool {
 }
 
 // carriedOut returns a past order from the log of its epoch, or nil if it was another network's.
+// Its hash proves an order. One server could leave it out, so it is absent only if two lack it, or the only one does.
 func (o Operator) carriedOut(ctx context.Context, past *pb.PastOrder) (*pb.Order, error) {
-	for item, err := range o.Client.ExportWithoutOpenings(ctx, past.GetEpoch()) {
+	order, err := orderIn(ctx, o.Client, past)
+	if order != nil || err != nil {
+		return order, err
+	}
+	var lacking int
+	for server := range o.Client.EachServer() {
+		order, failure := orderIn(ctx, server, past)
+		if failure == nil {
+			lacking++
+		}
+		if order != nil || lacking > 1 {
+			return order, nil
+		}
+		err = cmp.Or(err, failure)
+	}
+	return nil, err
+}
+
+func orderIn(ctx context.Context, c *client.Client, past *pb.PastOrder) (*pb.Order, error) {
+	for item, err := range c.ExportWithoutOpenings(ctx, past.GetEpoch()) {
 		if err != nil {
 			return nil, err
 		}

@@ -117,8 +117,8 @@ func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 	if settled < next.Epoch {
 		return false, nil
 	}
-	signed := &signedCredits{network: a.client.Network(), files: maps.Collect(maps.All(a.last.Files))}
-	next.After, err = a.audit(ctx, next.Epoch, signed)
+	var signed *signedCredits
+	next.After, signed, err = a.auditAny(ctx, next.Epoch)
 	if a.Deposits != "" {
 		next.matching = a.last.after(signed)
 	}
@@ -131,16 +131,51 @@ func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 	return err == nil, err
 }
 
-// audit returns the hash of the checkpoint that an epoch ends with, if its results follow from its log, and any *audit.Discrepancy.
-func (a *Auditor) audit(ctx context.Context, number uint64, signed *signedCredits) (after string, _ error) {
-	err := a.save(a.client.Export(ctx, number), signed)
+// auditAny audits an export, and if that fails, those of further servers. A false one must neither fail a sound epoch nor hide its credits.
+// The epoch fails once two servers' exports do, or all that can be had.
+func (a *Auditor) auditAny(ctx context.Context, number uint64) (after string, signed *signedCredits, err error) {
+	after, signed, err = a.audit(ctx, a.client, number, false)
 	pruned := pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
 	if pruned {
-		err = a.save(a.client.ExportWithoutOpenings(ctx, number), signed)
+		after, signed, err = a.audit(ctx, a.client, number, true)
 	}
-	if err != nil {
-		return "", err
+	if err == nil || client.Retryable(err) {
+		return after, signed, err
 	}
+	var failures int
+	for server := range a.client.EachServer() {
+		hash, credits, failure := a.audit(ctx, server, number, pruned)
+		if failure == nil {
+			a.log.Warn("one server's export of an epoch was false or incomplete, and another's passes", "epoch", number, "reason", err)
+			return hash, credits, nil
+		}
+		if _, isFalse := errors.AsType[*audit.Discrepancy](failure); isFalse {
+			after, signed, err = hash, credits, failure
+			failures++
+		}
+		if failures > 1 {
+			break
+		}
+	}
+	return after, signed, err
+}
+
+// audit returns what check does for one export, and the credits in it.
+func (a *Auditor) audit(ctx context.Context, source *client.Client, number uint64, pruned bool) (after string, _ *signedCredits, _ error) {
+	signed := &signedCredits{network: a.client.Network(), files: maps.Collect(maps.All(a.last.Files))}
+	export := source.Export
+	if pruned {
+		export = source.ExportWithoutOpenings
+	}
+	if err := a.save(export(ctx, number), signed); err != nil {
+		return "", signed, err
+	}
+	after, err := a.check(ctx, number, pruned, signed)
+	return after, signed, err
+}
+
+// check returns the hash of the checkpoint that the saved epoch ends with, if its results follow from its log, and any *audit.Discrepancy.
+func (a *Auditor) check(ctx context.Context, number uint64, pruned bool, signed *signedCredits) (after string, _ error) {
 	report, err := audit.Run(ctx, a.dir.Path(exportFile), audit.Options{Network: a.client.Network(), WithoutOpenings: pruned, OnOrder: signed.noteOrder})
 	if err != nil {
 		return "", err

@@ -45,6 +45,8 @@ type reads struct {
 	// source is where calls go, and unserved is set if the last survey found no keeper with a quorum.
 	source   atomic.Pointer[source]
 	unserved atomic.Bool
+	// loneAt is when the client last took one keeper's word, since it could reach no other.
+	loneAt atomic.Pointer[time.Time]
 
 	// Heads and surveys are outside the budget, as rounds bound them.
 	budget
@@ -70,9 +72,9 @@ type reads struct {
 
 func newRecord(ctx context.Context, c *client.Client) *record {
 	r := &reads{
-		ctx: ctx, client: c.Share(client.Options{Patience: patience}),
-		budget: newBudget(), scanning: semaphore.NewWeighted(1), studying: semaphore.NewWeighted(studiesAtOnce),
+		ctx: ctx, budget: newBudget(), scanning: semaphore.NewWeighted(1), studying: semaphore.NewWeighted(studiesAtOnce),
 	}
+	r.client = c.Share(client.Options{Patience: patience, Unconfirmed: func(uint64) { r.loneAt.Store(new(time.Now())) }})
 	r.heads.gap = headGap
 	r.source.Store(newSource(0, nil, nil))
 	r.heldHead.Store(&head{err: errNoQuorum})
@@ -85,6 +87,12 @@ func newRecord(ctx context.Context, c *client.Client) *record {
 	r.answers, _ = lru.New[question, any](keptAnswers)
 	r.names, _ = lru.New[string, []byte](keptAnswers)
 	return &record{reads: r}
+}
+
+// restsOnOne reports whether a page that has just been read may show a lone keeper's word.
+func (r *record) restsOnOne() bool {
+	at := r.loneAt.Load()
+	return at != nil && time.Since(*at) < pageTimeout
 }
 
 // head is the newest state of the record.

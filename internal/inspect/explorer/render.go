@@ -62,8 +62,9 @@ func (x *Explorer) render(p page) answer {
 	var body bytes.Buffer
 	frame := struct {
 		page
-		Network string
-	}{p, x.record.client.Network().GetName()}
+		Network    string
+		RestsOnOne bool
+	}{p, x.record.client.Network().GetName(), x.record.restsOnOne()}
 	set := templates
 	if p.held {
 		set = heldTemplates

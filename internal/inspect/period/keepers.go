@@ -1,8 +1,8 @@
 package period
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -34,7 +34,7 @@ func (k Keepers) SettledAt(ctx context.Context, epoch uint64) (int64, error) {
 	return books.GetStamp(), err
 }
 
-// Ending is part of Source. One server sends the state, and the next epoch's seal confirms it.
+// Ending is part of Source. One server sends the state, and keepers confirm its hash.
 func (k Keepers) Ending(ctx context.Context, epoch uint64) (*pb.Checkpoint, error) {
 	found, err := k.Client.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: epoch + 1})
 	if err != nil {
@@ -50,28 +50,19 @@ func (k Keepers) Ending(ctx context.Context, epoch uint64) (*pb.Checkpoint, erro
 			return nil, err
 		}
 		if ending := pick(item); ending != nil {
-			return ending, k.confirm(ctx, epoch, ending, next.GetSeal())
+			return ending, k.confirm(ctx, epoch, ending)
 		}
 	}
 	return nil, fmt.Errorf("the export of epoch %d lacks a checkpoint", exported)
 }
 
-func (k Keepers) confirm(ctx context.Context, epoch uint64, ending *pb.Checkpoint, next *pb.Seal) error {
-	hash := next.GetCheckpointHash()
-	if next == nil {
-		now, err := k.Client.Watch(ctx, new(pb.WatchRequest))
-		if err != nil {
-			return err
-		}
-		if hash = now.GetCheckpointHash(); hash == nil || now.GetEpoch().GetNumber() != epoch+1 {
-			slog.Warn("until the next epoch begins, one server's word divides the closing funds into earnings and deposits", "epoch", epoch+1)
-			return nil
-		}
+func (k Keepers) confirm(ctx context.Context, epoch uint64, ending *pb.Checkpoint) error {
+	err := k.Client.CheckCheckpoint(ctx, epoch+1, ending)
+	if errors.Is(err, client.ErrNoCheckpointHash) {
+		slog.Warn("until the next epoch begins, or the keepers are upgraded, the closing totals, names, owners and earnings are one server's word", "epoch", epoch+1)
+		return nil
 	}
-	if !bytes.Equal(hash, protocol.CheckpointHash(ending)) {
-		return fmt.Errorf("a keeper or relay sent other accounts than epoch %d began with; try again, or from beside the keepers", epoch+1)
-	}
-	return nil
+	return err
 }
 
 // SumLines is part of Source.

@@ -107,6 +107,9 @@ func (s *Service) Watch(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRespo
 func (s *Service) Watched(view *ledger.View, r *pb.WatchRequest) *pb.WatchResponse {
 	answer := s.Standing(view, r.GetHost())
 	answer.Relays = s.RelaysAfter(r.GetKnownRelays())
+	if r.GetWithCheckpointHash() {
+		answer.CheckpointHash = view.CheckpointHash()
+	}
 	if roster := s.Followed(); roster.GetGeneration() != r.GetKnownGeneration() {
 		answer.Roster = roster
 	}

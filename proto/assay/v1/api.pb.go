@@ -38,9 +38,11 @@ type WatchRequest struct {
 	// The list of relays is left out unless it is of a later generation than this.
 	KnownRelays uint64 `protobuf:"varint,6,opt,name=known_relays,json=knownRelays,proto3" json:"known_relays,omitempty"`
 	// With `host`, 16 random bytes have the keeper fetch a second keeper's signed answer too. Ask so only if no second keeper serves.
-	WitnessNonce  []byte `protobuf:"bytes,70401,opt,name=witness_nonce,json=witnessNonce,proto3" json:"witness_nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WitnessNonce []byte `protobuf:"bytes,70401,opt,name=witness_nonce,json=witnessNonce,proto3" json:"witness_nonce,omitempty"`
+	// Has the answer's checkpoint_hash set in any phase.
+	WithCheckpointHash bool `protobuf:"varint,70402,opt,name=with_checkpoint_hash,json=withCheckpointHash,proto3" json:"with_checkpoint_hash,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -120,6 +122,13 @@ func (x *WatchRequest) GetWitnessNonce() []byte {
 		return x.WitnessNonce
 	}
 	return nil
+}
+
+func (x *WatchRequest) GetWithCheckpointHash() bool {
+	if x != nil {
+		return x.WithCheckpointHash
+	}
+	return false
 }
 
 // One host's place in the open epoch.
@@ -4227,7 +4236,7 @@ var File_assay_v1_api_proto protoreflect.FileDescriptor
 
 const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x17assay/v1/bulletin.proto\x1a\x16assay/v1/checker.proto\x1a\x15assay/v1/record.proto\x1a\x14assay/v1/relay.proto\x1a\x18assay/v1/statement.proto\"\xed\x01\n" +
+	"\x12assay/v1/api.proto\x12\bassay.v1\x1a\x14assay/v1/books.proto\x1a\x17assay/v1/bulletin.proto\x1a\x16assay/v1/checker.proto\x1a\x15assay/v1/record.proto\x1a\x14assay/v1/relay.proto\x1a\x18assay/v1/statement.proto\"\xa1\x02\n" +
 	"\fWatchRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\x03R\x06waitMs\x12\x12\n" +
@@ -4235,7 +4244,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\x10known_generation\x18\x04 \x01(\x04R\x0fknownGeneration\x12\x14\n" +
 	"\x05rules\x18\x05 \x01(\rR\x05rules\x12!\n" +
 	"\fknown_relays\x18\x06 \x01(\x04R\vknownRelays\x12%\n" +
-	"\rwitness_nonce\x18\x81\xa6\x04 \x01(\fR\fwitnessNonce\"\xd5\x02\n" +
+	"\rwitness_nonce\x18\x81\xa6\x04 \x01(\fR\fwitnessNonce\x122\n" +
+	"\x14with_checkpoint_hash\x18\x82\xa6\x04 \x01(\bR\x12withCheckpointHash\"\xd5\x02\n" +
 	"\bStanding\x12+\n" +
 	"\aaccount\x18\x01 \x01(\v2\x11.assay.v1.AccountR\aaccount\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x04R\x05score\x12\x12\n" +
