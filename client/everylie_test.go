@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/agree"
 	"kestrelgrid.example/assay/internal/wire/wiretest"
@@ -266,4 +267,13 @@ func TestAFrozenKeeperHoldsNoNewsUpForTheWholeWait(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownIssueOneKeeperCallsANewOrderARepeat(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, liar, _ := liarFirst(t)
+		liar.says(&pb.PostOrderResponse{Repeated: true})
+		answer := must[*pb.PostOrderResponse](t)(c.PostOrder(t.Context(), aCredit))
+		knownbug.Want(t, !answer.GetRepeated(), "the client calls a new order a repeat")
+	})
 }

@@ -13,6 +13,20 @@
 | A host with an old file of three keepers lost all its pay. | Among fewer than four, a host took a lone word. | It never does. | `TestAHostTakesNoLoneStandingHoweverFewKeepersItKnows` |
 | All hosts lost the epoch when followers reached only their leader. | No second keeper would give a standing. | [The leader fetches one's signature.](../witnessed-standings.md) | `TestAHostThatOnlyOneKeeperServesIsPaid`, `TestHostsThatOnlyOneKeeperServesLearnTheirStandings` |
 
+## A lying relay
+
+A third tester, also a model, then put a mock in front of one relay.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| One flipped bit made the auditor fail a sound epoch, and skip its credits for good. | It audited one server's export, once. | An epoch fails only once two servers' exports do. | `TestNoReaderOfAnExportActsOnOneRelaysWord` |
+| `assay books --month` printed swapped names and false totals. | Between two epochs no answer had the last checkpoint's hash. | `Watch` gives it on request. Names for the repeat of a lease are checked so too. | the same |
+| The repeat of a debit that was carried out exited with 2. | Its absence from one export was believed. | A second server must lack it. | the same |
+| A look-up rested on one keeper while all six served. | The home relay carried, and held, all questions by name. | One more goes by a second relay. | `TestOneRelayMakesNoLookUpRestOnOneKeeper` |
+| The feed ran a minute late. | Both of its sources went through the home relay. | The second takes another. | `TestOneRelayDoesNotCarryBothSourcesOfTheFeed` |
+
+By reading, the explorer and a host's log dropped the client's warning of a lone word. Both now show it (`TestAPageSaysSoIfTheExplorerReachesOnlyOneKeeperOfAQuorum`).
+
 ## What the fixes cost
 
 None of this was timed.
@@ -22,9 +36,12 @@ None of this was timed.
 - A look-up that only one keeper answers dials all the others first.
 - An opening with no acknowledgement counts as made a quarter of a second and a round trip later.
 - Among two or three keepers, a host waits if no second one serves or signs.
+- A reader of the feed keeps a second connection to a relay. An epoch that fails its audit is audited three times.
 
 ## What is left
 
 - A plain call is one server's word. No fix is possible for a caller that checks nothing.
 - Only the first keeper knows whether an order is a repeat, so it can falsify the count of rows that a command calls "done before". The order is carried out once either way.
+- The explorer checks no proof of a verdict, and may keep a settled epoch's summary from a lone keeper after its warning has gone.
+- Two relays can take their exports from one faulty keeper. The name of an account that opened and closed within one epoch is one server's word when a lease is repeated.
 - A frozen key's list of relays is still followed. Keepers would have to certify each list.
