@@ -39,6 +39,7 @@ func lossesCommand() *cobra.Command {
 		Short: "Say what an incident cost each host and why, as a file for assay credit",
 		Long: fmt.Sprintf(`Say what some settled epochs cost each host, against its usual pace and votes in the %d epochs before.
 That is net of fees, and counts the slow return of its weight afterwards. Leases, pauses, goodbyes, bans and offences count for nothing.
+It refuses epochs in which the record does not show what is usual, as across a change of puzzle.
 
 The record cannot show whose fault a loss was, so give just the incident's epochs, and read the file before you credit it.`, explain.UsualEpochs),
 		Example: "  assay losses --from 120 --to 121 --csv > outage.csv\n  assay credit --id outage-120 --csv outage.csv",
@@ -84,7 +85,7 @@ The record cannot show whose fault a loss was, so give just the incident's epoch
 			cmd.PrintErrf("These are the epochs %s%s.\n", dates, span.added)
 		}
 		if stopped > 0 {
-			cmd.PrintErrf("%d hosts had stopped claiming before epoch %d, and get nothing. If the incident began earlier, give that as --from.\n", stopped, span.first)
+			cmd.PrintErrf("%d hosts had stopped claiming before epoch %d, or have shown no pace, and get nothing. If the incident began earlier, give that as --from.\n", stopped, span.first)
 		}
 		const header = "HOST\tLOST\tNO CLAIM\tUNCHECKED CLAIM\tLOW SCORE\tVOTES\tFADED WEIGHT\tFADED WEIGHT, LATER"
 		return listing[explain.IncidentLoss, lossRow]{lossRowsFor(accounts), header, lossRow.cells}.printAll(cmd, format, losses)

@@ -3,6 +3,8 @@ package explain
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"kestrelgrid.example/assay/client"
@@ -12,6 +14,9 @@ import (
 
 // UsualEpochs is how many epochs before an incident show what is usual for a host.
 const UsualEpochs = 5
+
+// ErrNoPrice means that the record does not show what hosts would have been paid without an incident.
+var ErrNoPrice = errors.New("these epochs cannot be priced")
 
 // IncidentLoss is what an incident cost one host, net of fees, by cause. journal/month.md has the method.
 type IncidentLoss struct {
@@ -27,45 +32,33 @@ func (l IncidentLoss) Total() uint64 {
 	return l.Unclaimed + l.Unchecked + l.LowScore + l.Votes + l.Weight + l.LaterWeight
 }
 
-// twin is a host as it would have fared without the incident.
-type twin struct {
-	IncidentLoss
-	class string
-	// paces, done and owed are of its usual epochs.
-	paces      []uint64
-	done, owed uint64
-	// missed counts those with no pace and no excuse.
-	missed  int
-	stopped bool
-	// These are the twin's, in the units of params.
-	pace, weight uint64
-	params       *pb.Params
-	// last is the real host's latest payout, or nil if it had no part in the epoch.
-	last *pb.Payout
+// Incident returns what settled epochs first to last cost each host that lost anything, in order of key, and how many hosts had stopped before.
+// Of later epochs it reads only which classes go on, so the answer never changes. It tells progress of each of those epochs.
+func Incident(ctx context.Context, c *client.Client, first, last uint64, progress func(epochs uint64)) (_ []IncidentLoss, stopped int, _ error) {
+	after, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: last + 1})
+	if err != nil {
+		return nil, 0, err
+	}
+	read := func(number uint64) (*pastEpoch, error) { return readPast(ctx, c, number, number >= first) }
+	return price(read, first, after.GetEpoch(), progress)
 }
 
-// Incident returns what settled epochs first to last cost each host that lost anything, in order of key, and how many hosts had stopped before.
-// It reads no later epoch, so the answer never changes. It tells progress of each of those epochs.
-func Incident(ctx context.Context, c *client.Client, first, last uint64, progress func(epochs uint64)) (_ []IncidentLoss, stopped int, _ error) {
+// price plays the epochs from first up to the one before after.
+func price(read func(number uint64) (*pastEpoch, error), first uint64, after *pb.Epoch, progress func(epochs uint64)) (_ []IncidentLoss, stopped int, err error) {
 	x := incident{first: first, twins: map[protocol.Key]*twin{}}
-	for number := first - min(first-1, UsualEpochs); number <= last; number++ {
-		found, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: number})
+	if first == 1 {
+		if x.twins, err = founders(read, after.GetNumber()-1); err != nil {
+			return nil, 0, err
+		}
+	}
+	for number := first - min(first-1, UsualEpochs); number < after.GetNumber(); number++ {
+		past, err := read(number)
 		if err != nil {
 			return nil, 0, err
 		}
-		if number >= first {
-			if x.barred, err = barredFrom(ctx, c, found.GetEpoch()); err != nil {
-				return nil, 0, err
-			}
+		if err := x.add(past); err != nil {
+			return nil, 0, err
 		}
-		hosts := map[protocol.Key]*pb.HostRecord{}
-		for host, err := range c.Hosts(ctx, number) {
-			if err != nil {
-				return nil, 0, err
-			}
-			hosts[protocol.Key(host.GetKey())] = host
-		}
-		x.add(found.GetEpoch(), hosts)
 		if number >= first {
 			progress(1)
 		}
@@ -75,162 +68,87 @@ func Incident(ctx context.Context, c *client.Client, first, last uint64, progres
 			stopped++
 		}
 	}
-	return x.losses(), stopped, nil
+	return x.losses(after), stopped, nil
 }
 
+// incident is a network as it would have fared without one.
 type incident struct {
 	first uint64
 	twins map[protocol.Key]*twin
-	// epoch is the last that was added.
+	// epoch is the last that was added, and peaks has the twins' peak in each of its classes.
 	epoch *pb.Epoch
-	// barred has the hosts that a ban kept out of the epoch to be added, though its payouts may not say so.
-	barred map[protocol.Key]bool
+	peaks map[string]uint64
 }
 
-func (x *incident) add(epoch *pb.Epoch, hosts map[protocol.Key]*pb.HostRecord) {
-	x.epoch = epoch
-	for key, host := range hosts {
+func (x *incident) add(past *pastEpoch) error {
+	number := past.epoch.GetNumber()
+	if number >= x.first && past.epoch.GetParams().GetShadow() {
+		return fmt.Errorf("%w: epoch %d ran in shadow, which pays nothing; give only paid epochs", ErrNoPrice, number)
+	}
+	for key, host := range past.hosts {
 		if x.twins[key] == nil {
 			x.twins[key] = &twin{IncidentLoss: IncidentLoss{Key: host.GetKey()}}
 		}
 	}
-	shown := x.showings(hosts)
+	classes := map[string][]*twin{}
 	for key, t := range x.twins {
-		host := hosts[key]
-		if host != nil && (t.params == nil || host.GetClass() != t.class) {
-			t.begin(host, epoch.GetNumber() == 1)
-		}
-		t.last = host.GetPayout()
-		if protocol.ClassParams(epoch, t.class) == nil {
-			t.end()
+		t.follow(past, key)
+		classes[t.class] = append(classes[t.class], t)
+	}
+	peaks := map[string]uint64{}
+	for class, twins := range classes {
+		if protocol.ClassParams(past.epoch, class) == nil {
+			for _, t := range twins {
+				t.end()
+			}
 			continue
 		}
-		e := protocol.InClass(epoch, t.class)
-		t.convert(e.GetParams(), host, shown[t.class])
-		if epoch.GetNumber() < x.first {
-			t.observe(host)
-		} else {
-			t.play(e, host, x.barred[key])
+		e := protocol.InClass(past.epoch, class)
+		if err := x.convert(e, class, twins); err != nil {
+			return err
 		}
-		if p := t.last; p.GetLeft() || p.GetBanned() || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
+		peaks[class] = x.addClass(e, class, twins)
+	}
+	x.epoch, x.peaks = past.epoch, peaks
+	return nil
+}
+
+// addClass takes an epoch as a class has it, and returns the twins' peak.
+// That may be above the real one, which an incident keeps low if it has just started afresh.
+func (x *incident) addClass(e *pb.Epoch, class string, twins []*twin) (peak uint64) {
+	peak = e.GetPeakPace()
+	if e.GetNumber() >= x.first {
+		var total uint64
+		for _, t := range twins {
+			t.resume()
+			total += t.paceNow()
+		}
+		origin := &pb.TableOrigin{Params: protocol.ClassParams(x.epoch, class), PeakPace: x.peaks[class]}
+		peak = max(peak, protocol.NextPeak(e.GetParams(), protocol.CarriedPeak(e.GetParams(), origin), total))
+	}
+	for _, t := range twins {
+		if e.GetNumber() < x.first {
+			t.observe(e)
+		} else {
+			t.play(e, protocol.RateOf(e.GetParams(), peak))
+		}
+		if p := t.host.GetPayout(); p.GetLeft() || p.GetBanned() || p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED {
 			t.end()
 		}
 	}
+	return peak
 }
 
-// begin starts from the real host's weight. In a network's first epoch that is also all that tells of its pace.
-func (t *twin) begin(host *pb.HostRecord, founded bool) {
-	*t = twin{IncidentLoss: t.IncidentLoss, class: host.GetClass(), weight: protocol.PaidWeight(host.GetPayout())}
-	if founded {
-		t.pace = t.weight
-	}
-}
-
-// end is for a host whose weight has ended for reasons of its own.
-func (t *twin) end() { *t = twin{IncidentLoss: t.IncidentLoss, class: t.class} }
-
-// observe takes an epoch before the incident. The usual pace is the median of those with a claim, so one bad epoch does not lower it.
-// A host that was excused in all has its kept weight for a pace. One that has missed most, and the last too, had stopped, and has none.
-func (t *twin) observe(host *pb.HostRecord) {
-	p := host.GetPayout()
-	t.weight = nextPaidWeight(p)
-	switch {
-	case p.GetPace() > 0:
-		t.paces = append(t.paces, p.GetPace())
-		t.done += p.GetSlotsDone()
-		t.owed += p.GetSlotsOwed()
-	case p.GetExcused():
-		if len(t.paces)+t.missed == 0 {
-			t.pace = t.weight
-		}
-		return
-	default:
-		t.missed++
-	}
-	if t.stopped = p.GetPace() == 0 && t.missed > len(t.paces); t.stopped {
-		t.pace = 0
-		return
-	}
-	t.pace = slices.Sorted(slices.Values(t.paces))[len(t.paces)/2]
-}
-
-// nextPaidWeight returns the weight by which the next epoch pays a host. An excuse keeps it whole.
-func nextPaidWeight(p *pb.Payout) uint64 {
-	if p.GetExcused() && p.GetPace() == 0 {
-		return protocol.PaidWeight(p)
-	}
-	return p.GetNextWeight() + protocol.NextWeight(p.GetExcusedWeight(), 0)
-}
-
-// play takes an epoch of the incident. The host is nil if its weight has faded away.
-func (t *twin) play(e *pb.Epoch, host *pb.HostRecord, isBarred bool) {
-	p := host.GetPayout()
-	if p.GetExcused() && p.GetPace() == 0 {
-		return
-	}
-	pace, weight := max(t.pace, p.GetPace()), max(t.weight, protocol.PaidWeight(p))
-	ownDoing := p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED || host.GetClaim().GetRuledFalse() || host.GetClaim() == nil && (p.GetLeft() || p.GetBanned() || isBarred)
-	if ownDoing {
-		pace = p.GetPace()
-	}
-	t.weight = protocol.NextWeight(weight, pace)
-	if ownDoing || pace == 0 || e.GetParams().GetTrial() {
-		return
-	}
-	rate, paidWeight := rateOf(e), protocol.PaidWeight(p)
-	done, owed := t.usualDuties(p)
-	full := rate.Reward(pace, weight, done, owed)
-	switch fee := e.GetParams().GetFee(); {
-	case host.GetClaim() == nil:
-		t.Unclaimed += beyond(full, fee)
-	case p.GetPace() == 0:
-		t.Unchecked += beyond(full+p.GetFee(), fee)
-	default:
-		withVotes, withPace := rate.Reward(p.GetPace(), paidWeight, done, owed), rate.Reward(pace, paidWeight, done, owed)
-		t.Votes += beyond(withVotes, p.GetReward())
-		t.LowScore += withPace - withVotes
-		t.Weight += full - withPace
-	}
-}
-
-// usualDuties returns the share of its slots that the twin does: its usual one, or the real host's if that is more or has wrong votes.
-func (t *twin) usualDuties(p *pb.Payout) (done, owed uint64) {
-	didMore := p.GetPace() > 0 && p.GetSlotsDone()*t.owed >= t.done*p.GetSlotsOwed() && (t.owed > 0 || p.GetSlotsOwed() == 0)
-	if didMore || p.GetWrongVotes() > 0 {
-		return p.GetSlotsDone(), p.GetSlotsOwed()
-	}
-	return t.done, t.owed
-}
-
-func beyond(a, b uint64) uint64 { return a - min(a, b) }
-
-func (x *incident) losses() (all []IncidentLoss) {
+func (x *incident) losses(after *pb.Epoch) (all []IncidentLoss) {
 	for _, t := range x.twins {
-		if t.params != nil && !t.params.GetTrial() {
-			t.playRecovery(protocol.InClass(x.epoch, t.class))
+		if next := protocol.ClassParams(after, t.class); t.weight > 0 && next != nil && !next.GetTrial() {
+			e := protocol.InClass(x.epoch, t.class)
+			t.playRecovery(e, protocol.RateOf(e.GetParams(), x.peaks[t.class]))
 		}
-		if t.Total() > 0 {
-			all = append(all, t.IncidentLoss)
+		if loss := t.net(); loss.Total() > 0 {
+			all = append(all, loss)
 		}
 	}
 	slices.SortFunc(all, func(a, b IncidentLoss) int { return bytes.Compare(a.Key, b.Key) })
 	return all
-}
-
-// playRecovery plays the epochs after the last, at its rate and the usual pace, until the real weight has stopped rising.
-func (t *twin) playRecovery(last *pb.Epoch) {
-	rate, pace, faded := rateOf(last), max(t.pace, t.last.GetPace()), nextPaidWeight(t.last)
-	// A table that only stands, since it would be empty, carries nothing into the next.
-	carries := last.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS || last.GetTotalPace() > 0
-	for faded < min(t.weight, pace) {
-		t.LaterWeight += rate.Reward(pace, t.weight, t.done, t.owed) - rate.Reward(pace, faded, t.done, t.owed)
-		next := protocol.NextWeight(faded, pace)
-		if !carries {
-			next, carries = protocol.NextWeight(0, pace), true
-		}
-		if next == faded {
-			return
-		}
-		faded, t.weight = next, protocol.NextWeight(t.weight, pace)
-	}
 }

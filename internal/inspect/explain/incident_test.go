@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"errors"
 	"math"
 	"testing"
 
@@ -21,11 +22,13 @@ func lifeOf(weight uint64, paces []uint64, first, last uint64, edit func(epoch u
 		}
 		edit(number, p)
 		if first <= number+UsualEpochs && number <= last {
-			x.add(&pb.Epoch{Number: number, Params: params}, map[protocol.Key]*pb.HostRecord{{}: host})
+			if x.add(&pastEpoch{epoch: &pb.Epoch{Number: number, Params: params}, hosts: map[protocol.Key]*pb.HostRecord{{}: host}}) != nil {
+				panic("steady settings were refused")
+			}
 		}
 		paid, weight = paid+p.GetReward()-p.GetFee(), p.GetNextWeight()
 	}
-	for _, l := range x.losses() {
+	for _, l := range x.losses(x.epoch) {
 		lost += l.Total()
 	}
 	return paid, lost
@@ -64,7 +67,7 @@ func TestAHostsOwnAbsenceIsNoLoss(t *testing.T) {
 			t.Errorf("a host that was %s lost %d", name, lost)
 		}
 	}
-	if _, lost := lifeOf(usual, []uint64{usual, 0}, 5, 6, func(uint64, *pb.Payout) {}); lost > 0 {
+	if _, lost := lifeOf(usual, []uint64{usual, usual, usual, usual, 0}, 6, 7, func(uint64, *pb.Payout) {}); lost > 0 {
 		t.Errorf("a host that had stopped before lost %d", lost)
 	}
 }
@@ -83,31 +86,50 @@ func TestAHostThatWasAwayBeforeAnIncidentStillHasALoss(t *testing.T) {
 	}
 }
 
-func TestAnotherPuzzleAfterAnOutageInventsNoLoss(t *testing.T) {
-	t.Parallel()
-	const usual, absent = 1000, 1
-	x := incident{first: 2, twins: map[protocol.Key]*twin{}}
-	// The second host misses epoch 2. The rules convert both weights by 4,000 over 1,800 in epoch 3, where paces double.
-	for i, e := range []struct {
-		puzzle               string
-		pace, seat, inNewOne [2]uint64
-	}{
-		{"old", [2]uint64{usual, usual}, [2]uint64{usual, usual}, [2]uint64{usual, usual}},
-		{"old", [2]uint64{usual, 0}, [2]uint64{usual, usual}, [2]uint64{usual, usual}},
-		{"new", [2]uint64{2 * usual, 2 * usual}, [2]uint64{usual, 800}, [2]uint64{2222, 1777}},
-	} {
-		hosts := map[protocol.Key]*pb.HostRecord{}
-		for h, pace := range e.pace {
-			key, weight := protocol.Key{byte(h)}, e.inNewOne[h]
-			p := &pb.Payout{Pace: pace, Weight: weight, NextWeight: protocol.NextWeight(weight, pace), Reward: protocol.Reward(10, pace, weight, 0, 0)}
-			hosts[key] = &pb.HostRecord{Key: key[:], Seat: &pb.Seat{Weight: e.seat[h]}, Payout: p}
-			if pace > 0 {
-				hosts[key].Claim = &pb.ClaimRecord{Score: pace}
-			}
+// priceOf prices the epochs of one host from first on. Each is given by its payout, which is nil once the host's weight has faded.
+func priceOf(first uint64, payouts ...*pb.Payout) (lost uint64, _ error) {
+	params := &pb.Params{RewardPerUnit: 10}
+	read := func(number uint64) (*pastEpoch, error) {
+		p := payouts[number-1]
+		past := &pastEpoch{epoch: &pb.Epoch{Number: number, Params: params, TotalPace: p.GetPace()}, hosts: map[protocol.Key]*pb.HostRecord{}}
+		if p == nil {
+			return past, nil
 		}
-		x.add(&pb.Epoch{Number: uint64(i + 1), Params: &pb.Params{Puzzle: e.puzzle, RewardPerUnit: 10}}, hosts)
+		if p.GetNextWeight() == p.GetWeight() && p.GetPace() == 0 {
+			past.epoch.TableRule = pb.TableRule_TABLE_RULE_STANDS
+		}
+		host := &pb.HostRecord{Key: make([]byte, len(protocol.Key{})), Seat: &pb.Seat{Weight: p.GetWeight()}, Payout: p}
+		if p.GetPace() > 0 {
+			host.Claim = &pb.ClaimRecord{Score: p.GetPace()}
+		}
+		past.hosts[protocol.Key{}] = host
+		return past, nil
 	}
-	if all := x.losses(); len(all) != 1 || all[0].Key[0] != absent || all[0].Unclaimed != 10*usual || all[0].LowScore > 0 {
-		t.Errorf("the losses are %+v", all)
+	all, _, err := price(read, first, &pb.Epoch{Number: uint64(len(payouts)) + 1, Params: params}, func(uint64) {})
+	for _, l := range all {
+		lost += l.Total()
+	}
+	return lost, err
+}
+
+func TestFoundingWeightsAreNotTakenForScores(t *testing.T) {
+	t.Parallel()
+	stood, paid := &pb.Payout{Weight: 1e6, NextWeight: 1e6}, &pb.Payout{Pace: 1000, Weight: 1000, NextWeight: 1000, Reward: 10_000}
+	if lost, err := priceOf(1, stood, paid); lost != 10_000 || err != nil {
+		t.Errorf("a missed first epoch is priced at %d: %v", lost, err)
+	}
+	if lost, err := priceOf(1, stood); !errors.Is(err, ErrNoPrice) {
+		t.Errorf("with no score at all, it is priced at %d: %v", lost, err)
+	}
+}
+
+func TestALeaseIsNoLossOnceTheWeightHasFaded(t *testing.T) {
+	t.Parallel()
+	leased, fading := &pb.Payout{Excused: true, Weight: 16, ExcusedWeight: 984}, &pb.Payout{Pace: 1000, Weight: 16, Reward: 8032}
+	if lost, err := priceOf(2, leased, leased, nil, nil); lost != 0 || err != nil {
+		t.Errorf("a leased host lost %d: %v", lost, err)
+	}
+	if lost, err := priceOf(2, fading, nil, nil); lost < 16_000 || err != nil {
+		t.Errorf("a host that was cut off for two epochs lost %d: %v", lost, err)
 	}
 }

@@ -1,50 +1,107 @@
 package explain
 
 import (
+	"fmt"
+	"math"
+
+	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// showing adds up the hosts of a class that have a pace both in an epoch and usually: that pace, and their twins' pace and weight before it.
-type showing struct{ pace, usualPace, weight uint64 }
+// tolerance is how far the scores after a change of units may be from those that are expected.
+const tolerance = 0.01
 
-func (x *incident) showings(hosts map[protocol.Key]*pb.HostRecord) map[string]showing {
-	all := map[string]showing{}
-	for key, host := range hosts {
-		if t, pace := x.twins[key], host.GetPayout().GetPace(); pace > 0 && t.pace > 0 && t.class == host.GetClass() {
-			sum := all[t.class]
-			all[t.class] = showing{sum.pace + pace, sum.usualPace + t.pace, sum.weight + t.weight}
-		}
-	}
-	return all
+// hasUnits reports whether a settled epoch's weights are known to be in the units of its scores. Those that stand may be in any.
+func hasUnits(e *pb.Epoch) bool {
+	return e.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS || e.GetTotalPace() > 0
 }
 
-// convert follows a change of units. The rules' factor for another puzzle will not do, since the incident has faded the weights that it comes from.
-// So the host's first pace on it is its usual one, and one with none yet is scaled as the others are.
-func (t *twin) convert(now *pb.Params, host *pb.HostRecord, class showing) {
-	was, p := t.params, host.GetPayout()
+// convert follows a class's change of units, or refuses if the usual paces then say nothing of the incident's epochs.
+func (x *incident) convert(e *pb.Epoch, class string, twins []*twin) error {
+	was, now := protocol.ClassParams(x.epoch, class), e.GetParams()
 	switch {
 	case was == nil || protocol.SameUnits(was, now):
-	case was.GetPuzzle() == now.GetPuzzle():
-		t.scale(p.GetWeight(), host.GetSeat().GetWeight())
-	case class.pace == 0:
-		return // nothing tells the new units yet
-	default:
-		weight := protocol.MulDiv(t.weight, class.pace, max(class.weight, 1))
-		if p.GetPace() > 0 {
-			t.scale(p.GetPace(), t.pace)
-		} else {
-			t.scale(class.pace, class.usualPace)
+		return nil
+	case e.GetNumber() < x.first || now.GetTrial():
+		for _, t := range twins {
+			t.paces, t.pace, t.weight, t.realWeight = nil, 0, 0, 0
 		}
-		t.weight = weight
+		return nil
+	case was.GetPuzzle() != now.GetPuzzle():
+		return x.refuseUnits(e, class, "a new puzzle, so earlier scores do not show what hosts would have scored")
 	}
-	t.params = now
+	follows, isKnown := scoresFollow(was, now, twins)
+	if !isKnown {
+		return x.refuseUnits(e, class, "a new cost or work phase, and its claims do not show what that does to a usual score")
+	}
+	for _, t := range twins {
+		t.weight, t.realWeight = ledger.InUnitsOf(now, was, t.weight), ledger.InUnitsOf(now, was, t.realWeight)
+		if follows {
+			t.pace = ledger.InUnitsOf(now, was, t.pace)
+		}
+	}
+	return nil
 }
 
-func (t *twin) scale(times, over uint64) {
-	scaled := func(n uint64) uint64 { return protocol.MulDiv(n, times, max(over, 1)) }
-	t.pace, t.weight = scaled(t.pace), scaled(t.weight)
-	for i, pace := range t.paces {
-		t.paces[i] = scaled(pace)
+func (x *incident) refuseUnits(e *pb.Epoch, class, why string) error {
+	advice := "work these losses out by hand, from `assay results` of a sound epoch under the new settings"
+	if e.GetNumber() > x.first {
+		advice = fmt.Sprintf("price those before it with --to %d", e.GetNumber()-1)
 	}
+	return fmt.Errorf("%w: in epoch %d, class %s has %s; %s", ErrNoPrice, e.GetNumber(), protocol.ClassName(class), why, advice)
+}
+
+// scoresFollow reports whether a new cost or work phase moves scores as it moves weights, or leaves them exactly as they were, as --max-score does.
+// The hosts that have a pace tell which. If they fit neither, or there are none, it is not known.
+func scoresFollow(was, now *pb.Params, twins []*twin) (follows, isKnown bool) {
+	var shown, offMoved, offUnmoved float64
+	for _, t := range twins {
+		if pace := float64(t.host.GetPayout().GetPace()); pace > 0 && len(t.paces) > 0 && !t.away {
+			shown += pace
+			offMoved += math.Abs(pace - float64(ledger.InUnitsOf(now, was, t.pace)))
+			offUnmoved += math.Abs(pace - float64(t.pace))
+		}
+	}
+	if offUnmoved == 0 {
+		return false, shown > 0
+	}
+	return true, offMoved < tolerance*shown
+}
+
+// founders returns the twins for an incident that begins with the network. Founding weights may be in any unit, so the incident's own epochs must show what is usual.
+func founders(read func(number uint64) (*pastEpoch, error), last uint64) (map[protocol.Key]*twin, error) {
+	founding, err := read(1)
+	if err != nil {
+		return nil, err
+	}
+	twins, hasPace := map[protocol.Key]*twin{}, false
+	for key, host := range founding.hosts {
+		if host.GetSeat() != nil {
+			twins[key] = &twin{IncidentLoss: IncidentLoss{Key: host.GetKey()}, class: host.GetClass(), stopped: true}
+		}
+	}
+	for number := uint64(1); number <= last; number++ {
+		past, err := read(number)
+		if err != nil {
+			return nil, err
+		}
+		for key, t := range twins {
+			p, class := past.hosts[key].GetPayout(), past.hosts[key].GetClass()
+			if p == nil || class != t.class || !protocol.SameUnits(protocol.ClassParams(founding.epoch, class), protocol.ClassParams(past.epoch, class)) {
+				continue
+			}
+			if t.weight == 0 && hasUnits(protocol.InClass(past.epoch, class)) {
+				t.weight = protocol.PaidWeight(p)
+			}
+			if p.GetPace() > 0 {
+				t.learn(p)
+				t.stopped, hasPace = false, true
+			}
+		}
+	}
+	if !hasPace && len(twins) > 0 {
+		return nil, fmt.Errorf("%w: no host had shown its pace by epoch %d; let --to reach an epoch in which they have", ErrNoPrice, last)
+	}
+	return twins, nil
 }
