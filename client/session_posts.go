@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -25,15 +26,15 @@ type acknowledged interface {
 
 func isAcknowledged[T acknowledged](answer T) bool { return answer.GetAcknowledgement() != nil }
 
-// OpenPost lets a host have the first answer to a claim at once, since it plans by how long that takes.
+// OpenPost lets a host have the first answer to a post at once, since it plans by how long that takes.
 type OpenPost struct {
-	// Settle is set if only one keeper has taken the claim. It asks others, and its error is [Retryable] while the outcome is unknown.
+	// Settle is set if only one keeper has taken the post. It asks others, and its error is [Retryable] while the outcome is unknown.
 	Settle func(context.Context) error
 }
 
 type openPostKey struct{}
 
-// WithOpenPost returns a context for one call of [HostSession.PostClaim].
+// WithOpenPost returns a context for one call of [HostSession.PostClaim] or [HostSession.PostOpening].
 func WithOpenPost(ctx context.Context, open *OpenPost) context.Context {
 	return context.WithValue(ctx, openPostKey{}, open)
 }
@@ -54,21 +55,22 @@ func (s *HostSession) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*p
 	answer, settle, err := postOnce(ctx, s, post, repeat)
 	news, alive := s.news.latest()
 	s.claimWasSlow.Store(alive && !races && time.Since(start) > news.Within+schedule.LeastDelay)
+	return answer, cmp.Or(err, settleOrHandOver(ctx, settle))
+}
+
+// PostOpening succeeds once two keepers have the opening, unless the caller sees to that by [WithOpenPost].
+func (s *HostSession) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
+	answer, settle, err := postOnce(ctx, s, asking((*Client).PostOpening, r), asking((*Client).PostOpening, r))
+	return answer, cmp.Or(err, settleOrHandOver(ctx, settle))
+}
+
+func settleOrHandOver(ctx context.Context, settle func(context.Context) error) error {
 	if open, isWanted := ctx.Value(openPostKey{}).(*OpenPost); isWanted {
 		open.Settle = settle
 	} else if settle != nil {
-		err = settle(ctx)
+		return settle(ctx)
 	}
-	return answer, err
-}
-
-// PostOpening succeeds once two keepers have the opening.
-func (s *HostSession) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	answer, settle, err := postOnce(ctx, s, asking((*Client).PostOpening, r), asking((*Client).PostOpening, r))
-	if settle != nil {
-		err = settle(ctx)
-	}
-	return answer, err
+	return nil
 }
 
 // postOnce returns the first answer, or two keepers' refusal. If that answer is one keeper's word, settle has others give theirs.

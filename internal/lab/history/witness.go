@@ -50,11 +50,15 @@ func (w *Witness) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*pb.Po
 
 // PostOpening is as PostClaim.
 func (w *Witness) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
-	answer, by, err := heard(ctx, w.HostSession.PostOpening, r)
+	var open client.OpenPost // the test must begin before the repeat mends a loss
+	answer, by, err := heard(client.WithOpenPost(ctx, &open), w.HostSession.PostOpening, r)
 	if err == nil && answer.GetAcknowledgement() == nil {
 		go w.test("lost opening", by, func(seen *pb.WatchResponse) bool {
 			return seen.GetEpoch().GetNumber() == r.GetOpening().GetEpoch() && !seen.GetStanding().GetOpened()
 		})
+	}
+	if open.Settle != nil {
+		err = open.Settle(ctx)
 	}
 	return answer, err
 }
