@@ -183,3 +183,23 @@ func TestLinkedFoldersOfABackupStopNoPayment(t *testing.T) {
 		})
 	}
 }
+
+func TestANewNetworksSecondBackupBeginsInAnEmptyFolder(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	disks := map[uint64]*backupDisk{1: newBackupDisk(t)}
+	disks[2] = disks[1]
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(id uint64, config *keeper.Config) {
+		if d := disks[id]; d != nil {
+			d.feedFrom(config)
+		}
+	}})
+	c.Until("two keepers feed the first", func() bool {
+		known := c.Leader().GetBackups()
+		return len(known) == 1 && known[0].GetIndex() > 0
+	})
+	c.Stop(3)
+	disks[3] = newBackupDisk(t)
+	c.Start(3)
+	c.Until("the third feeds its own", func() bool { return c.Status(3).GetFedBackup() != 0 })
+}

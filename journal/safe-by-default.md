@@ -18,7 +18,7 @@ None of the other designs was built. They were weighed by what they would break.
 | A typed `--ended`, or a survivor, counts as evidence. | A copy from the last 20 s passes the first, and a survivor may be an old disk. |
 
 **Two backups.** The guide, the unit and the compose file now give each keeper one of two. The code had allowed that since [only an order lists a backup](listed-backups.md), but a keeper would not begin a backup in an empty folder once two others fed any.
-It now refuses only while one is listed. That is enough, since no debit is made before.
+It now passes over one that it has never fed, and that is neither listed nor has an epoch. The first try passed over any unlisted one, and in an older test case a refilled keeper then wrote under its mount point.
 
 **What it costs.** Twice the room for backups. Payments wait if two of one backup's three feeders are down, though the record runs; a lost site takes only one of each.
 A network with no backup or delay stops paying at the upgrade, until its operator sets them or waives them.

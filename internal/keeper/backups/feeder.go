@@ -226,8 +226,12 @@ func (f *Feeder) known(ctx context.Context) ([]*pb.Backup, error) {
 	if err := f.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	anothersWord := func(b *pb.Backup) bool { return !IsReal(b) && !slices.Contains(b.GetFeeders(), f.ID) }
-	return slices.DeleteFunc(slices.Clone(f.Core.View().Backups()), anothersWord), nil
+	isAnothers := func(b *pb.Backup) bool {
+		// A new network starts two backups at once, so neither must keep the other from beginning.
+		isNew := b.GetUnlisted() && b.GetEpoch() == 0
+		return isNew && !slices.Contains(b.GetFeeders(), f.ID)
+	}
+	return slices.DeleteFunc(slices.Clone(f.Core.View().Backups()), isAnothers), nil
 }
 
 // awaitEpoch waits until a later epoch is archived. It also ends if streaming fails, as the backup may have to be mended or started anew.

@@ -18,7 +18,7 @@ type Log struct {
 	Entries func(from, to uint64) iter.Seq2[consensus.Entry, error]
 }
 
-// Listed returns the backups that the record knows to exist, as a quorum has it. Another keeper's word alone adds none.
+// Listed returns the backups that the record knows to exist, as a quorum has it. Other keepers' words add none until two say that it has an epoch.
 type Listed func(ctx context.Context) ([]*pb.Backup, error)
 
 // ErrGap means that a backup lacks an old epoch which the keeper lacks too. It has all that a new network needs.

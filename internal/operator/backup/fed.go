@@ -79,9 +79,9 @@ func checkNotAway(at place, fed uint64, listed []*pb.Backup) error {
 	return fmt.Errorf("%s no longer holds backup %d: mount it again or, if it is gone for good, run `assay keeper backup --replaces %[2]d` on this place, and then `assay backups forget %[2]d`", at.path(""), fed)
 }
 
-// checkMayBeginIn is given a folder with no backup in it, and fails if that may be the mount point of a listed one.
+// checkMayBeginIn is given a folder with no backup in it, and fails if that may be the mount point of a known one.
 func checkMayBeginIn(at place, known []*pb.Backup) error {
-	if slices.ContainsFunc(known, func(b *pb.Backup) bool { return hasWorked(b) && !b.GetUnlisted() }) {
+	if slices.ContainsFunc(known, hasWorked) {
 		return errNoBackupIn(at)
 	}
 	return nil

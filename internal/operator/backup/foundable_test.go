@@ -203,9 +203,3 @@ func TestAFilledFolderInThePlaceOfALostBackupBecomesANewOne(t *testing.T) {
 		t.Error("it passes for the lost one")
 	}
 }
-
-func TestTwoBackupsBeginInEmptyFoldersWhileNoneIsListed(t *testing.T) {
-	t.Parallel()
-	m := newMarket(t)
-	get(0, m.streamTo(t.TempDir(), m.debit("paid")).CopyEpochs(t.Context(), listing(&pb.Backup{Id: leastID, Index: 1, Unlisted: true})))
-}
