@@ -15,10 +15,11 @@ import (
 func TestOneFaultyKeeperHidesNoRefusalOfAClaim(t *testing.T) {
 	scoreDespite := func(isHidden bool) (score uint64) {
 		synctest.Test(t, func(t *testing.T) {
-			r := newRecord(t, testScore)
+			const workSeconds = 60
+			r := tunedRecord(t, func(p *pb.Params) { p.WorkMs = workSeconds * 1000 }, testScore)
 			keepers := newFiveKeepers(r, false)
 			var once sync.Once
-			var refused uint64
+			var refusedAt int64
 			for _, k := range keepers.all {
 				// All refuse the host's last claim, until it posts that anew.
 				k.lie = func(request proto.Message, truth func() (proto.Message, error)) (proto.Message, error) {
@@ -26,9 +27,9 @@ func TestOneFaultyKeeperHidesNoRefusalOfAClaim(t *testing.T) {
 					if !isClaim || post.GetClaim().GetScore() < testScore {
 						return truth()
 					}
-					once.Do(func() { refused = uint64(r.clock.now()) })
+					once.Do(func() { refusedAt = r.clock.now() })
 					switch {
-					case r.clock.now() > int64(refused)+1000:
+					case r.clock.now() > refusedAt+1000:
 						return truth()
 					case isHidden && k == keepers.all[0]:
 						return new(pb.PostClaimResponse), nil
@@ -36,7 +37,7 @@ func TestOneFaultyKeeperHidesNoRefusalOfAClaim(t *testing.T) {
 					return nil, pb.Refuse(pb.Reason_REASON_LIMIT, "too many posts")
 				}
 			}
-			r.start(0, honest, keepers.install)
+			r.start(0, Plan{Target: testScore, Rate: 1.5 * testScore / workSeconds}, keepers.install) // it has a lower claim by then
 			score = r.net.Hosts[0].In(r.settle()).GetClaim().GetScore()
 		})
 		return score
