@@ -264,7 +264,7 @@ func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Sta
 		fmt.Fprintln(w)
 	}
 	fmt.Fprintln(w, operator.Bearing{
-		Keepers: setup.IDs(founded.Network.GetKeepers()), Sites: founded.Network.GetRelays().GetSites(), Rules: founded.Genesis.GetVersion(),
+		Keepers: setup.IDs(founded.Network.GetKeepers()), Relays: founded.Network.GetRelays(), Rules: founded.Genesis.GetVersion(),
 	})
 	for _, note := range []struct {
 		hosts int

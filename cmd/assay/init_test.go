@@ -46,7 +46,7 @@ func TestInitStatesSitesAndSaysWhatTheKeepersBear(t *testing.T) {
 	}
 	out, err := found("x,x,y,y,z,z,y")
 	noError(t, err)
-	if !strings.Contains(out, "Of 6 keepers, 2 may be down. Any one site may be lost. One that lies cannot fork the record.\n") {
+	if !strings.Contains(out, `Of 6 keepers, 2 may be down. The loss of site "y" would cut off every host, as it has every relay. One that lies cannot fork the record.`) {
 		t.Errorf("it says:\n%s", out)
 	}
 	network, err := (&networkFile{layout.Network()}).read()

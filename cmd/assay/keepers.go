@@ -118,7 +118,7 @@ func (f *keepersFlags) change(cmd *cobra.Command, o operator.Operator, leave, jo
 
 // printBearing says what a changed roster bears. Keepers change only from rules 7 on.
 func printBearing(out io.Writer, when string, o operator.Operator, roster *pb.Roster) {
-	fmt.Fprintf(out, "%s\n%v\n", when, operator.Bearing{Keepers: setup.IDs(roster.GetKeepers()), Sites: o.Client.Relays().GetSites(), Rules: protocol.Version7})
+	fmt.Fprintf(out, "%s\n%v\n", when, operator.Bearing{Keepers: setup.IDs(roster.GetKeepers()), Relays: o.Client.Relays(), Rules: protocol.Version7})
 }
 
 func (f *keepersFlags) renew(cmd *cobra.Command, o operator.Operator, _ []string) error {

@@ -71,6 +71,9 @@ func (f *relaysFlags) add(cmd *cobra.Command, o operator.Operator, addresses []s
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Relay %d is listed at %s. %s\n", relay.GetId(), relay.GetAddress(), next)
 	}
+	if warning := (operator.Bearing{Relays: list}).RelayWarning(); warning != "" {
+		cmd.PrintErrln(warning)
+	}
 	return nil
 }
 

@@ -35,6 +35,7 @@ func TestARelayIsAddedOnceAndItsIDIsNeverUsedAgain(t *testing.T) {
 	expectOn(t, c, relaysCommand(), 0, "Relay 1 is listed", "add", first)
 	expectOn(t, c, relaysCommand(), exitUnavailable, "down", "list")
 	expectOn(t, c, statusCommand(), 0, "leader")
+	expectOn(t, c, statusCommand(), 0, "NO RELAY SERVES")
 	expectOn(t, c, relaysCommand(), exitBadInput, "no relay 7", "remove", "7")
 	expectOn(t, c, relaysCommand(), 0, "No relay is left", "remove", "1")
 	expectOn(t, c, relayCommand(), exitBadInput, "does not list relay 1", "--keys", string(c.Layout.Relay(1)))

@@ -33,7 +33,7 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show each keeper, the open epoch, and what the record waits for",
 		Long: `Show each keeper, the open epoch, and what the record waits for. It also says which
-faults the keepers bear, and how to do better.
+faults the keepers bear, how to do better, and how many relays serve.
 
 The exit code is 3 if no keeper is ready. With --wait, it is 3 unless every keeper
 is ready, votes, reaches its bucket, and holds its seed share, its proofs and every
@@ -69,7 +69,7 @@ It is 1 if a keeper serves a record of its own.`,
 			if status.GetReady() {
 				learnRelays(cmd.Context(), relayed) // sites come with them
 			}
-			err = printStatus(cmd.OutOrStdout(), status, relayed.Relays().GetSites())
+			err = printStatus(cmd.OutOrStdout(), status, relayed.Relays(), relayNotes(cmd.Context(), relayed)...)
 		}
 		if err == nil {
 			err = checkOneHistory(status)
@@ -133,7 +133,7 @@ func reportsOf(status *pb.NetworkStatus) []*pb.NetworkStatus_Report {
 	return slices.Concat(status.GetKeepers(), status.GetLeaving())
 }
 
-func printStatus(w io.Writer, status *pb.NetworkStatus, sites *pb.Sites) error {
+func printStatus(w io.Writer, status *pb.NetworkStatus, relays *pb.RelayList, onRelays ...string) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Network %q\n", status.GetName())
 	if status.GetEpoch() != nil {
@@ -159,14 +159,35 @@ func printStatus(w io.Writer, status *pb.NetworkStatus, sites *pb.Sites) error {
 			}
 		}
 	}
-	if bearing, known := operator.BearingOf(status, sites); known {
+	if bearing, known := operator.BearingOf(status, relays); known {
 		fmt.Fprintf(table, "\n%v\n", bearing)
 	}
-	notes = slices.Concat(notes, faultNotes(status), diskNotes(status), debitNotes(status), backupNotes(status), checkerNotes(status))
+	notes = slices.Concat(notes, onRelays, faultNotes(status), diskNotes(status), debitNotes(status), backupNotes(status), checkerNotes(status))
 	if len(notes) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(notes, "\n"))
 	}
 	return table.Flush()
+}
+
+// relayNotes says how many of the listed relays serve, if any is listed.
+func relayNotes(ctx context.Context, c *client.Client) []string {
+	relays := c.Relays().GetRelays()
+	_, troubles := probeRelays(ctx, c, relays)
+	var down []uint64
+	for i, trouble := range troubles {
+		if trouble != nil {
+			down = append(down, relays[i].GetId())
+		}
+	}
+	switch {
+	case len(relays) == 0:
+		return nil
+	case len(down) == len(relays):
+		return []string{"NO RELAY SERVES, so hosts cannot reach the network, and go unpaid. See `assay relays list`."}
+	case len(down) == 0:
+		return []string{fmt.Sprintf("Relays that serve: all %d.", len(relays))}
+	}
+	return []string{fmt.Sprintf("Relays that serve: %d of %d. See `assay relays list` for %v.", len(relays)-len(down), len(relays), down)}
 }
 
 // debitNotes says so if the record runs, but too few keepers serve to confirm a debit.

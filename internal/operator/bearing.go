@@ -22,8 +22,8 @@ const advisedKeepers = 6
 type Bearing struct {
 	// Keepers are those that vote.
 	Keepers []uint64
-	// Sites may be nil.
-	Sites *pb.Sites
+	// Relays has the sites too. It may be nil.
+	Relays *pb.RelayList
 	// Rules is the version in force.
 	Rules uint32
 	// Unconfirmed is set if too few keepers have been seen to follow the last change of the roster.
@@ -31,7 +31,7 @@ type Bearing struct {
 }
 
 // BearingOf describes the roster of the keeper that has applied most. It is false if no keeper with a disk has answered.
-func BearingOf(status *pb.NetworkStatus, sites *pb.Sites) (Bearing, bool) {
+func BearingOf(status *pb.NetworkStatus, relays *pb.RelayList) (Bearing, bool) {
 	var furthest *pb.GetStatusResponse
 	for _, report := range slices.Concat(status.GetKeepers(), status.GetLeaving()) {
 		if s := report.GetStatus(); s.GetDiskIndex() > 0 && len(s.GetMembers()) > 0 && s.GetApplied() >= furthest.GetApplied() {
@@ -44,7 +44,7 @@ func BearingOf(status *pb.NetworkStatus, sites *pb.Sites) (Bearing, bool) {
 	voters := furthest.GetMembers()
 	hasChanged := cmp.Or(furthest.GetOrdered(), furthest.GetRoster()).GetGeneration() > setup.FirstGeneration
 	return Bearing{
-		Keepers: voters, Sites: sites, Rules: protocol.RulesOf(furthest.GetEpoch()),
+		Keepers: voters, Relays: relays, Rules: protocol.RulesOf(furthest.GetEpoch()),
 		Unconfirmed: hasChanged && countFollowing(status, voters) < followersNeeded(len(voters)),
 	}, true
 }
@@ -64,7 +64,7 @@ func (b Bearing) spare() int { return len(b.Keepers) - protocol.Majority(len(b.K
 func (b Bearing) bySite() map[string][]uint64 {
 	sites := map[string][]uint64{}
 	for _, id := range b.Keepers {
-		name := protocol.SiteOfKeeper(b.Sites, id)
+		name := protocol.SiteOfKeeper(b.Relays.GetSites(), id)
 		sites[name] = append(sites[name], id)
 	}
 	return sites
@@ -76,14 +76,44 @@ func (b Bearing) vitalSites() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(sites)), func(name string) bool { return name == "" || len(sites[name]) <= b.spare() })
 }
 
+// relaysBySite is bySite for the relays.
+func (b Bearing) relaysBySite() map[string][]uint64 {
+	sites := map[string][]uint64{}
+	for _, relay := range b.Relays.GetRelays() {
+		name := protocol.SiteOfRelay(b.Relays.GetSites(), relay.GetId())
+		sites[name] = append(sites[name], relay.GetId())
+	}
+	return sites
+}
+
+// siteOfAllRelays returns the name of a site that has every relay, or "". Hosts call no keeper while a relay is listed.
+func (b Bearing) siteOfAllRelays() string {
+	if names := slices.Collect(maps.Keys(b.relaysBySite())); len(names) == 1 {
+		return names[0]
+	}
+	return ""
+}
+
+// RelayWarning says so if one site has every relay.
+func (b Bearing) RelayWarning() string {
+	if site := b.siteOfAllRelays(); site != "" {
+		return fmt.Sprintf("The loss of site %q would cut off every host, as it has every relay.", site)
+	}
+	return ""
+}
+
 func (b Bearing) onSites() string {
 	switch unstated, vital := b.bySite()[""], b.vitalSites(); {
 	case len(vital) > 0:
-		return fmt.Sprintf("The loss of site %q would stop the record.", vital[0])
+		return strings.TrimSpace(fmt.Sprintf("The loss of site %q would stop the record. %s", vital[0], b.RelayWarning()))
+	case b.siteOfAllRelays() != "":
+		return b.RelayWarning()
 	case len(unstated) == len(b.Keepers):
 		return "Their sites are not stated."
 	case len(unstated) > 0:
 		return fmt.Sprintf("Keepers %v have no stated site.", unstated)
+	case len(b.relaysBySite()[""]) > 0:
+		return fmt.Sprintf("Relays %v have no stated site.", b.relaysBySite()[""])
 	}
 	return "Any one site may be lost."
 }
@@ -114,6 +144,9 @@ func (b Bearing) advice() (steps []string) {
 	}
 	if len(b.bySite()[""]) > 0 {
 		steps = append(steps, "State each keeper's site with `assay sites set`.")
+	}
+	if b.siteOfAllRelays() != "" {
+		steps = append(steps, "Add a relay in another site with `assay relays add`.")
 	}
 	return steps
 }

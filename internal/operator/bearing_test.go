@@ -11,12 +11,12 @@ import (
 
 // rosterIn has a keeper for each letter, which names its site. A dash is no site.
 func rosterIn(sites string) operator.Bearing {
-	b := operator.Bearing{Sites: new(pb.Sites), Rules: protocol.Version7}
+	b := operator.Bearing{Relays: &pb.RelayList{Sites: new(pb.Sites)}, Rules: protocol.Version7}
 	for i, site := range sites {
 		id := uint64(i + 1)
 		b.Keepers = append(b.Keepers, id)
 		if site != '-' {
-			b.Sites.Sites = append(b.Sites.Sites, &pb.Site{Name: string(site), Keepers: []uint64{id}})
+			b.Relays.Sites.Sites = append(b.Relays.Sites.Sites, &pb.Site{Name: string(site), Keepers: []uint64{id}})
 		}
 	}
 	return b
@@ -45,6 +45,23 @@ func TestEachRosterIsToldWhatItBears(t *testing.T) {
 	onRaft.Rules = protocol.Version6
 	if got := onRaft.String(); !strings.Contains(got, forks) || !strings.Contains(got, "assay upgrade activate") {
 		t.Errorf("under rules 6: %s", got)
+	}
+}
+
+func TestASiteThatHasEveryRelayMayNotBeLost(t *testing.T) {
+	const anySite, cutsOff = "Any one site may be lost.", `The loss of site "b" would cut off every host`
+	for relays, want := range map[string]string{"": anySite, "b": cutsOff, "bb": cutsOff, "ab": anySite, "b-": "Relays [2] have no stated site."} {
+		b := rosterIn("aabbcc")
+		for i, site := range relays {
+			id := uint64(i + 1)
+			b.Relays.Relays = append(b.Relays.Relays, &pb.Relay{Id: id})
+			if site != '-' {
+				b.Relays.Sites.Sites = append(b.Relays.Sites.Sites, &pb.Site{Name: string(site), Relays: []uint64{id}})
+			}
+		}
+		if got := b.String(); !strings.Contains(got, want) || want != anySite && strings.Contains(got, anySite) {
+			t.Errorf("with relays in %q: %s", relays, got)
+		}
 	}
 }
 

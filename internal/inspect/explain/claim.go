@@ -24,7 +24,11 @@ func Claim(epoch *pb.Epoch, host *pb.HostRecord, first, second []*pb.Slot) []str
 		t.say("Host %s has no claim in the snapshot of epoch %d.", name, epoch.GetNumber())
 		return t
 	}
-	t.say("Host %s claimed a score of %d in epoch %d, as claim %d, and locked a bond of %d.", name, c.GetScore(), epoch.GetNumber(), c.GetIndex(), c.GetBond())
+	bond := fmt.Sprintf(", and locked a bond of %d", c.GetBond())
+	if epoch.GetParams().GetShadow() {
+		bond = ""
+	}
+	t.say("Host %s claimed a score of %d in epoch %d, as claim %d%s.", name, c.GetScore(), epoch.GetNumber(), c.GetIndex(), bond)
 	if len(epoch.GetClasses()) > 0 {
 		t.say("It claimed in class %s.", protocol.ClassName(host.GetClass()))
 	}

@@ -2,6 +2,7 @@ package explain
 
 import (
 	"iter"
+	"math"
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -90,7 +91,10 @@ func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ 
 		if err != nil {
 			return nil, err
 		}
-		cause, lost := shortfall(epoch, host)
+		cause, lost := shortfall(epoch, host, math.MaxUint64)
+		if cause == causeLowScore {
+			cause = causeLowPace
+		}
 		if lost == 0 {
 			continue
 		}
@@ -118,15 +122,20 @@ func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ 
 	return t, nil
 }
 
-// shortfall returns by how much a settled epoch paid a host less than in full, and why.
-func shortfall(epoch *pb.Epoch, host *pb.HostRecord) (cause string, lost uint64) {
+// shortfall returns by how much a settled epoch paid a host less than in full, and why. Full pay is for its weight, up to the most that it is known to score.
+// Excused weight is left out unless it is away: an import can give that, and says nothing of what the host scores.
+func shortfall(epoch *pb.Epoch, host *pb.HostRecord, most uint64) (cause string, lost uint64) {
 	p, epoch := host.GetPayout(), protocol.InClass(epoch, host.GetClass())
-	full := p.GetEarned()
+	full, usual := p.GetEarned(), p.GetWeight()
+	if p.GetExcused() && p.GetPace() == 0 {
+		usual = protocol.PaidWeight(p)
+	}
+	usual = min(usual, most)
 	// Weights that stand may be in another puzzle's units.
 	if epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
-		full = max(full, rateOf(epoch).Earned(protocol.PaidWeight(p)))
+		full = max(full, rateOf(epoch).Earned(usual))
 	}
-	cause = causeOfLoss(host)
+	cause = causeOfLoss(host, usual)
 	if cause == "" || epoch.GetParams().GetTrial() || full <= p.GetReward() {
 		return "", 0
 	}
@@ -137,18 +146,19 @@ func shortfall(epoch *pb.Epoch, host *pb.HostRecord) (cause string, lost uint64)
 const (
 	causeOffence     = "committed an offence"
 	causeBan         = "made no claim before or under a ban"
-	causeExcused     = "made no claim under a lease or a pause"
+	causeExcused     = "made no claim under a lease or a pause, or since going live"
 	causeNoClaim     = "had no claim in the snapshot"
 	causeUnopened    = "left a claim unopened"
 	causeUnchecked   = "had a claim that could not be checked"
 	causeVotes       = "left votes undone"
 	causeLowScore    = "claimed less than usual"
+	causeLowPace     = "had less pace than weight" // one epoch does not show what is usual
 	causeLightWeight = "had less weight than pace, as after joining or an absence"
 	causeOther       = "got less for another cause"
 )
 
 // causeOfLoss says why a host may have been paid less than in full. It is empty only for one that chose to leave.
-func causeOfLoss(host *pb.HostRecord) string {
+func causeOfLoss(host *pb.HostRecord, usual uint64) string {
 	switch c, p := host.GetClaim(), host.GetPayout(); {
 	case p.GetOffence() != pb.Offence_OFFENCE_UNSPECIFIED:
 		return causeOffence
@@ -166,7 +176,7 @@ func causeOfLoss(host *pb.HostRecord) string {
 		return causeUnchecked
 	case p.GetSlotsDone() < p.GetSlotsOwed():
 		return causeVotes
-	case p.GetPace() < protocol.PaidWeight(p):
+	case p.GetPace() < usual:
 		return causeLowScore
 	case protocol.PaidWeight(p) < p.GetPace():
 		return causeLightWeight

@@ -61,7 +61,7 @@ func TestAnEpochTellsWhatItWaitedForAndWhoLostPay(t *testing.T) {
 	}
 	said := wantSaidOfEpoch(t, e, "lacks the openings of 1 of 15 claims", "lacks timely votes for", "It settled",
 		lost(absent, 9870, "had no claim in the snapshot"), lost(unopened, 9870, "left a claim unopened"),
-		lost(silent, 2048, "left votes undone"), lost(short, 4750, "claimed less than usual"), "12 hosts had less weight than pace", "and lost 888. The most was 74")
+		lost(silent, 2048, "left votes undone"), lost(short, 4750, "had less pace than weight"), "12 hosts had less weight than pace", "and lost 888. The most was 74")
 	wantSaid(t, e, n.Hosts[4], "catching up with its pace, which cost it 74")
 	if strings.Count(said, "and lost") != 5 {
 		t.Errorf("others lost pay too:\n%s", said)

@@ -94,8 +94,12 @@ func absentHost(ctx context.Context, api API, number uint64, name string, notFou
 	}, err
 }
 
-// Absent returns the key and name of a host that has no part in a sealed epoch, if it had held funds by then. Otherwise it wraps notFound.
+// Absent returns the key and name of a host that has no part in a sealed epoch, if it had held funds by then, or is admitted to a shadow.
+// Otherwise it wraps notFound.
 func Absent(ctx context.Context, api ScoreAPI, epoch *pb.Epoch, name string, notFound error) (*pb.HostRecord, error) {
+	if epoch.GetParams().GetShadow() {
+		return admitted(ctx, api, epoch, name, notFound)
+	}
 	ask := &pb.ListStatementRequest{Host: name, LastEpoch: epoch.GetNumber(), PageSize: 1}
 	for last, err := range client.StatementPages(ctx, ask, api.ListStatement) {
 		if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
@@ -104,6 +108,18 @@ func Absent(ctx context.Context, api ScoreAPI, epoch *pb.Epoch, name string, not
 		return &pb.HostRecord{Key: last.GetHost(), Name: last.GetName()}, err
 	}
 	return nil, fmt.Errorf("%w, and had never been given the funds that a claim needs", notFound)
+}
+
+// admitted is Absent for a shadow, which has no funds, and so no statements.
+func admitted(ctx context.Context, api ScoreAPI, epoch *pb.Epoch, name string, notFound error) (*pb.HostRecord, error) {
+	if last, err := lastRecord(ctx, api, name, epoch.GetNumber()); err != nil || last != nil {
+		return &pb.HostRecord{Key: last.GetKey(), Name: last.GetName()}, err
+	}
+	found, err := api.GetAccount(ctx, &pb.GetAccountRequest{Host: name})
+	if pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+		return nil, fmt.Errorf("%w, and has no account", notFound)
+	}
+	return &pb.HostRecord{Key: found.GetAccount().GetKey(), Name: found.GetAccount().GetName()}, err
 }
 
 // text collects sentences.

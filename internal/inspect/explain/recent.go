@@ -5,12 +5,14 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // RecentEpochs is how many settled epochs a Recent covers: a day of the default period.
@@ -33,6 +35,10 @@ type Recent struct {
 	Burnt      uint64 `json:"burnt"`
 	// Losses has the largest first.
 	Losses []RecentLoss `json:"losses"`
+
+	// best is its highest pace so far, in the units of params. A founding weight may be far above what it has ever scored.
+	best   uint64
+	params *pb.Params
 }
 
 // RecentLoss is the pay that one cause has cost a host, measured as for an epoch.
@@ -92,7 +98,11 @@ func (r *Recent) add(epoch *pb.Epoch, host *pb.HostRecord) {
 		r.Accepted++
 		r.Score, r.ScoreEpoch = host.GetClaim().GetScore(), epoch.GetNumber()
 	}
-	cause, lost := shortfall(epoch, host)
+	if now := protocol.ClassParams(epoch, host.GetClass()); !protocol.SameUnits(r.params, now) {
+		r.best, r.params = 0, now
+	}
+	r.best = max(r.best, p.GetPace())
+	cause, lost := shortfall(epoch, host, cmp.Or(r.best, math.MaxUint64))
 	if lost == 0 && p.GetOffence() == pb.Offence_OFFENCE_UNSPECIFIED {
 		return
 	}

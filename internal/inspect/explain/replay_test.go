@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -75,6 +76,12 @@ func setting(edit func(*pb.Params), scoreTimes float64) func(*market) {
 	}
 }
 
+func leaseFor(epochs uint64) func(*market) {
+	return func(m *market) {
+		m.must(m.Order(&pb.Order{Id: "lease", Leases: []*pb.Lease{{Host: m.Hosts[0].Public(), Epochs: epochs}}}))
+	}
+}
+
 func goLive(m *market) {
 	var rows []*pb.ImportRow
 	for i, h := range m.Hosts {
@@ -90,7 +97,9 @@ func changes() []change {
 		m.must(m.SetClass("gpu", nil, nil))
 		m.must(m.Hosts[0].Move("gpu"))
 	}
-	dearerPuzzle := func(p *pb.Params) { p.Puzzle, p.RewardPerUnit = ledgertest.Params().GetPuzzle(), 2*p.GetRewardPerUnit() }
+	dearerPuzzle := func(p *pb.Params) {
+		p.Puzzle, p.RewardPerUnit = ledgertest.Params().GetPuzzle(), 2*p.GetRewardPerUnit()
+	}
 	return []change{
 		{name: "nothing", config: pooled, do: func(*market) {}},
 		{name: "a price", do: setting(func(p *pb.Params) { p.RewardPerUnit *= 3 }, 1)},
@@ -101,9 +110,7 @@ func changes() []change {
 		{name: "a puzzle", config: ledgertest.Config{Module: wasmtest.Mix()}, do: setting(dearerPuzzle, 0.7), mayRefuse: true},
 		{name: "a move to a class", do: inClass, renewsHost: true},
 		{name: "going live", config: ledgertest.Config{Shadow: true}, do: goLive, mayRefuse: true},
-		{name: "a lease", do: func(m *market) {
-			m.must(m.Order(&pb.Order{Id: "lease", Leases: []*pb.Lease{{Host: m.Hosts[0].Public(), Epochs: 2}}}))
-		}},
+		{name: "a lease", do: leaseFor(2)},
 	}
 }
 
@@ -174,9 +181,14 @@ func (s story) play(t *testing.T, harm []mishap) *market {
 	return m
 }
 
+func (s story) losses(m *market) ([]IncidentLoss, error) {
+	losses, _, err := price(func(number uint64) (*pastEpoch, error) { return m.past[number], nil }, s.first, m.past[s.last+1].epoch, func(uint64) {})
+	return losses, err
+}
+
 func (s story) check(t *testing.T) {
 	hit, spared := s.play(t, s.harm), s.play(t, make([]mishap, len(s.harm)))
-	losses, _, err := price(func(number uint64) (*pastEpoch, error) { return hit.past[number], nil }, s.first, hit.past[s.last+1].epoch, func(uint64) {})
+	losses, err := s.losses(hit)
 	if errors.Is(err, ErrNoPrice) && s.mayRefuse && s.at >= s.first {
 		t.Log(err)
 		return
@@ -217,4 +229,12 @@ func TestALossIsWithinAHundredthOfWhatTheSameEpochsPayWithoutTheIncident(t *test
 			})
 		}
 	}
+}
+
+func TestKnownIssueAHostThatIsDueBackFromALongLeaseIsGivenNoLoss(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	s := story{change: change{do: leaseFor(24)}, at: 3, first: 27, last: 27}
+	losses, err := s.losses(s.play(t, []mishap{cutOff, unharmed, unharmed}))
+	knownbug.Want(t, len(losses) > 0 || err != nil, "it missed the first epoch after its lease, and the losses are %v", losses)
 }

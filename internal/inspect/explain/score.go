@@ -15,6 +15,8 @@ type ScoreAPI interface {
 	GetAccount(context.Context, *pb.GetAccountRequest) (*pb.GetAccountResponse, error)
 	GetEpoch(context.Context, *pb.GetEpochRequest) (*pb.GetEpochResponse, error)
 	GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResponse, error)
+	ListHistory(context.Context, *pb.ListHistoryRequest) (*pb.ListHistoryResponse, error)
+	ListOrders(context.Context, *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error)
 	ListStatement(context.Context, *pb.ListStatementRequest) (*pb.ListStatementResponse, error)
 }
 
@@ -29,8 +31,9 @@ type means struct {
 	held, bond uint64
 	// absence is its lease or pause, if it has no claim in the open epoch. Only a settlement puts that on its record.
 	absence *pb.Absence
-	// ban is the one that stands on it now.
-	ban *pb.Ban
+	// ban is the one that stood on it in the epoch, or was ordered in it. If the orders do not tell, bannedIn is any epoch whose settlement found it banned.
+	ban      *pb.Ban
+	bannedIn uint64
 }
 
 // Score tells why a host made no claim in a sealed epoch, or claimed no more than it did.
@@ -53,7 +56,7 @@ func Score(ctx context.Context, api ScoreAPI, epoch *pb.Epoch, host *pb.HostReco
 		t.lowScore(m)
 	}
 	if m.ban != nil && host.GetPayout().GetBanned() && !protocol.BannedIn(m.ban, epoch.GetNumber()) {
-		t.say("As things stand, %s.", protocol.DescribeBan(host.GetKey(), m.ban))
+		t.say("In this epoch, %s.", protocol.DescribeBan(host.GetKey(), m.ban))
 	}
 	return t, nil
 }
@@ -72,8 +75,38 @@ func (m *means) readAccount(ctx context.Context, api ScoreAPI) error {
 	if isOpen {
 		m.absence = found.GetAccount().GetAbsence()
 	}
-	m.ban, err = BanOn(ctx, api, found.GetAccount())
-	return err
+	if m.ban, err = BanOn(ctx, api, found.GetAccount()); err != nil || !mayBeBanned {
+		return err
+	}
+	return m.readPastBan(ctx, api, found.GetAccount().GetOwner())
+}
+
+// readPastBan puts the epoch's own ban in the place of the present one. That stays if it had begun by then, and no order says otherwise.
+func (m *means) readPastBan(ctx context.Context, api ScoreAPI, owner []byte) error {
+	if m.epoch.GetPhase() != pb.Phase_PHASE_SETTLED {
+		if m.before.GetPayout().GetBanned() {
+			m.bannedIn = m.before.GetEpoch()
+		}
+		return nil
+	}
+	last, err := lastRecord(ctx, api, hex.EncodeToString(m.host.GetKey()), m.epoch.GetNumber())
+	if err != nil {
+		return err
+	}
+	past := pastBan{api: api, epoch: m.epoch, host: &pb.Account{Key: m.host.GetKey()}, owner: &pb.Account{Key: owner}}
+	if err := past.read(ctx, last.GetEpoch()); err != nil {
+		return err
+	}
+	switch {
+	case past.isKnown:
+		m.ban = protocol.BanOf(past.host, past.owner)
+	case protocol.BannedIn(m.ban, m.epoch.GetNumber()+1):
+	case last.GetPayout().GetBanned():
+		m.ban, m.bannedIn = nil, last.GetEpoch()
+	default:
+		m.ban = nil
+	}
+	return nil
 }
 
 // heldAtSeal returns the total of a key's last line before an epoch's snapshot was frozen.
@@ -136,18 +169,22 @@ func (t *text) noClaim(m means) {
 	switch {
 	case protocol.BannedIn(m.ban, m.epoch.GetNumber()):
 		t.say("No claim of its could count, as %s.", protocol.DescribeBan(m.host.GetKey(), m.ban))
-	case m.before.GetPayout().GetBanned():
-		t.say("It was banned when the epoch opened. That ban has ended since; `assay follow --from %d` shows it.", m.epoch.GetNumber()-1)
+	case m.bannedIn > 0:
+		t.say("It was banned when epoch %d settled. `assay follow --from %[1]d` shows why, and until when.", m.bannedIn)
 	case m.host.GetPayout().GetLeft() || m.before.GetPayout().GetLeft():
 		t.say("It said goodbye, and a host that has left makes no claim until `assay host join`.")
 	case m.absence.GetAwaitedUntil() >= m.epoch.GetNumber() && m.free() >= least:
 		t.say("It has not claimed since the network went live, and its imported weight is kept for it.")
 	case m.host.GetPayout().GetExcused():
-		t.say("It was leased or paused, and so excused from claiming.")
+		t.say("It was excused from claiming: it was leased or paused, or had not claimed since the network went live.")
 	case max(m.absence.GetLeasedUntil(), m.absence.GetPausedUntil()) >= m.epoch.GetNumber():
 		t.say("It is leased or paused in this epoch.")
 	case protocol.ClassParams(m.epoch, m.before.GetClass()) == nil:
 		t.say("Its class, %s, was retired.", m.before.GetClass())
+	case p.GetShadow() && (last == 0 || last >= p.GetMinScore()):
+		t.say("The network was in shadow, so a claim needed no funds.")
+		t.changedWork(m)
+		t.unknownCause(m)
 	case m.host.GetSeat() == nil && len(m.epoch.GetClasses()) > 0:
 		t.funds(m)
 		t.say("It had no weight, so this epoch does not show its class, or what a claim needed there.")
@@ -173,7 +210,7 @@ func (t *text) noClaim(m means) {
 
 func (t *text) unknownCause(m means) {
 	if m.host.GetPayout() == nil && m.epoch.GetPhase() == pb.Phase_PHASE_SETTLED {
-		t.say("This epoch does not show whether the host was leased, paused, stopped, cut off, too slow or under a ban that has ended. Its log says which.")
+		t.say("This epoch does not show whether the host was leased, paused, stopped, cut off or too slow. Its log says which.")
 	} else {
 		t.say("The record cannot show whether the host was stopped, cut off or too slow. Its log says which.")
 	}
@@ -198,7 +235,10 @@ func (t *text) lowScore(m means) {
 		t.say("Of that, %d was earnings, which a host keeps back unless it runs with --restake.", kept)
 		t.say("The other %d limited its score: a score of %d needs a stake of %d.", m.free()-kept, score, m.stake(score))
 	case score >= last:
-	case !t.changedWork(m):
+	case t.changedWork(m):
+	case m.epoch.GetParams().GetShadow():
+		t.say("The puzzle was the same. So it did less work, had a lower --max-score, or its last raise came too late.")
+	default:
 		t.say("Its funds covered more, and the puzzle was the same. So it did less work, had a lower --max-score, or its last raise came too late.")
 	}
 }

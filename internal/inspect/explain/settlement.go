@@ -128,7 +128,7 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 		t.say("It lost no bond. With no accepted claim it was paid nothing, for work or for votes.")
 		// Weights that stand may be in another puzzle's units.
 		if host.GetClaim() == nil && epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
-			t.workShortfall(rate, pace, weight)
+			t.workShortfall(rate, pace, p.GetWeight())
 		}
 		return
 	}
@@ -166,11 +166,12 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 	}
 	if due < allDone {
 		t.say("The %s that it did not do cost it %d.", count(owed-done, "slot"), allDone-due)
+		t.say("A slot with an invalid vote counts among those, as does one with none.")
 	}
 	if p.GetReward() < due {
 		t.say("The network's funds are at their limit, so it was paid only %d.", p.GetReward())
 	}
-	t.workShortfall(rate, pace, weight)
+	t.workShortfall(rate, pace, p.GetWeight())
 }
 
 func (t *text) workShortfall(rate protocol.Rate, pace, weight uint64) {

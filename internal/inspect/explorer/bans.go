@@ -43,7 +43,7 @@ func (r *record) describeBan(ctx context.Context, a *pb.Account) (_ string, err 
 		return "", err
 	}
 	if ban := protocol.BanOf(a, owner.GetAccount()); ban != nil {
-		return protocol.DescribeBan(a.GetKey(), ban), nil
+		return unescaped(protocol.DescribeBan(a.GetKey(), ban)), nil
 	}
 	return "", nil
 }

@@ -1,6 +1,7 @@
 package explorer
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -38,4 +39,36 @@ func TestBansAreListedAndShownOnThePagesOfThoseTheyBar(t *testing.T) {
 	s.deny(s.expect("/hosts/host-1", http.StatusOK), "Banned")
 	s.Stop(1)
 	s.expect("/bans", http.StatusServiceUnavailable)
+}
+
+func TestABanStaysOnTheEpochsThatItCovered(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	s := newSite(t, keepertest.Options{Keepers: 3})
+	all := s.Hosts
+	s.Play()
+	s.RunPast(s.RunTo(2, pb.Phase_PHASE_WORK).GetWorkAt())
+	s.ban(`a "first" reason`, "host-3")
+	s.expect("/hosts/host-3", http.StatusOK, `"a "first" reason"`)
+	s.Play()
+	s.Hosts = all[:3]
+	for range 3 {
+		s.Play()
+	}
+	s.RunPast(s.RunTo(6, pb.Phase_PHASE_WORK).GetWorkAt())
+	s.must(s.AsOperator().Unban(t.Context(), []string{"host-3"}))
+	s.Play()
+	s.Play()
+	s.ban("a second reason", "host-3")
+	for epoch := 2; epoch <= 6; epoch++ {
+		page := s.expect(fmt.Sprint("/epochs/", epoch, "/hosts/host-3"), http.StatusOK, `from epoch 3 until it is lifted: "a \"first\" reason"`)
+		s.deny(page, "second reason", "stopped")
+	}
+	s.deny(s.expect("/epochs/7/hosts/host-3", http.StatusOK, "stopped"), "banned")
+
+	s.loseQuorum()
+	s.restart(t.Context())
+	for _, epoch := range []int{2, 4} {
+		s.expectHeld(fmt.Sprintf("/epochs/%d/hosts/%x", epoch, all[3].Public()), http.StatusOK, "first")
+	}
 }

@@ -57,6 +57,8 @@ type booksView struct {
 	Spans []uint64
 	Span  uint64
 	All   bool
+	// Shadow says that the network is in shadow now.
+	Shadow bool
 	// Class is the one whose work and weight are plotted. Classes has all, if there are several.
 	Class   string
 	Classes []classLink
@@ -85,6 +87,7 @@ func classLinks(r *http.Request, figures []*pb.Figures) (links []classLink) {
 // books needs no quorum, since it shows only settled epochs.
 func (x *Explorer) books(ctx context.Context, r *http.Request) (page, error) {
 	h, view := x.record.head(), booksView{}
+	view.Shadow = h.open.GetParams().GetShadow()
 	settled := x.record.settled.Load()
 	p := page{template: "books", Title: "Books", Section: "Books", Data: &view, Live: !r.URL.Query().Has("to")}
 	if settled == 0 {

@@ -129,3 +129,19 @@ func TestBrowserAndNodeVerifyAWeightAfterTheKeepersHaveChanged(t *testing.T) {
 	}
 	checkCustomersReport(t, "Node", string(printed))
 }
+
+func TestBrowserChecksAProofAgainWhenTheSameFileIsChosenAgain(t *testing.T) {
+	t.Parallel()
+	b := openTab(t, newSite(t, keepertest.Options{}))
+	b.Play()
+	sound := b.fetch("/proof/1/host-1").Body.String()
+	b.visit("/weights?host=nobody")
+	b.shows("#checked", "No proof: ")
+	b.await(`document.getElementById("proof").offsetParent === null`)
+	path := b.saved("proof.json", []byte(sound))
+	b.do(chromedp.SetUploadFiles("#proof-file", []string{path}))
+	b.shows("#checked", "Verified in this browser")
+	b.must(nil, os.WriteFile(path, []byte(strings.Replace(sound, "host-1", "host-2", 1)), 0o600))
+	b.do(chromedp.SetUploadFiles("#proof-file", []string{path}))
+	b.shows("#checked", "The proof is not valid")
+}

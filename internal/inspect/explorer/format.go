@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 
@@ -27,7 +28,7 @@ var functions = template.FuncMap{
 	"settled": isSettled, "accepted": accepted, "refused": refused, "unresolved": unresolved, "phrases": phrases,
 	"outcome": explain.Outcome, "lineKind": explain.LineKind, "signed": signed, "isPayout": isPayout, "total": protocol.Total,
 	"classes": classesOf, "part": protocol.PartOf, "sealedClaims": protocol.SealedClaims,
-	"absence": explain.Absence, "banTerms": protocol.BanTerms,
+	"absence": explain.Absence, "banTerms": func(ban *pb.Ban) string { return unescaped(protocol.BanTerms(ban)) },
 	"pool":      func(e *pb.Epoch) string { return explain.Pool(rateOf(e)) },
 	"locked":    func(a *pb.Account) uint64 { return owner.Sum(a).Locked },
 	"list":      func(items ...any) []any { return items },
@@ -175,4 +176,16 @@ func phrases(sentence string) (pieces []phrase) {
 		}
 	}
 	return append(pieces, phrase{Text: sentence[from:]})
+}
+
+// unescaped takes Go's escapes, which are for terminals, out of a ban's reason, where nothing follows that it could forge.
+// One with a mark that turns the direction of text keeps them.
+func unescaped(sentence string) string {
+	return quotedOrClaim.ReplaceAllStringFunc(sentence, func(quoted string) string {
+		plain, err := strconv.Unquote(quoted)
+		if err != nil || strings.ContainsFunc(plain, func(r rune) bool { return unicode.Is(unicode.Bidi_Control, r) || unicode.IsControl(r) }) {
+			return quoted
+		}
+		return `"` + plain + `"`
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -95,4 +96,12 @@ func TestAVerdictOpensByNameInAnExplorerThatStartsWithoutAQuorum(t *testing.T) {
 		s.restart(t.Context())
 		s.expectHeld("/epochs/2/hosts/"+host, http.StatusOK, "✓ passed", "host-2")
 	}
+}
+
+func TestKnownIssueAnOpenEpochIsWellThoughAQuarterOfItsWeightMadeNoClaim(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	s := newSite(t, keepertest.Options{})
+	s.Seal(s.Hosts[1:]...)
+	knownbug.Want(t, !strings.Contains(textOf(s.fetch("/")), "All is well"), "the live page says that all is well")
 }

@@ -149,3 +149,13 @@ func TestEveryWitnessIsAskedForTheOpenEpochThoughTheFirstAgrees(t *testing.T) {
 		return len(words) == 3 && proto.Equal(words[0], words[1])
 	})
 }
+
+func TestWithoutAQuorumACountOfVotesIsOnlyTheLeast(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	s := newSite(t, keepertest.Options{Keepers: 3})
+	s.Open(s.Seal(s.Hosts...), s.Hosts...)
+	s.deny(s.expect("/epochs/1/hosts", http.StatusOK, " 0 of "), "at least")
+	s.loseQuorum()
+	s.expectHeld("/epochs/1/hosts", http.StatusServiceUnavailable, "at least 0 of ")
+}

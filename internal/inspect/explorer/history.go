@@ -22,7 +22,9 @@ type historyView struct {
 	// Account is nil without a quorum, and once the host's funds and weight are gone.
 	Account *pb.Account
 	// Ban is its own or its owner's, in words.
-	Ban    string
+	Ban string
+	// Shadow says that the network is in shadow now.
+	Shadow bool
 	Lines  []*pb.Line
 	Epochs []pastEpoch
 }
@@ -40,7 +42,7 @@ func (x *Explorer) history(ctx context.Context, r *http.Request) (page, error) {
 		return page{}, err
 	}
 	h := x.record.head()
-	var view historyView
+	view := historyView{Shadow: h.open.GetParams().GetShadow()}
 	var newest uint64
 	if view.timeline, newest, err = x.askedTimeline(r, h); err != nil {
 		return page{}, err

@@ -21,6 +21,9 @@ type criterion struct {
 	byClass bool
 }
 
+// The places in criteria of those that a ranking opens with. A shadow has no rewards.
+const byReward, byWeight = 0, 1
+
 var criteria = [...]criterion{
 	{"reward", "Reward", "a reward", func(m *member) uint64 { return m.Reward }, false},
 	{"weight", "Weight", "weight", func(m *member) uint64 { return m.Weight }, true},
@@ -117,9 +120,9 @@ func (x *Explorer) latestRanking(_ context.Context, r *http.Request) (page, erro
 }
 
 func (x *Explorer) ranking(ctx context.Context, r *http.Request) (page, error) {
-	by := cmp.Or(r.URL.Query().Get("by"), criteria[0].Key)
+	by := r.URL.Query().Get("by")
 	which := slices.IndexFunc(criteria[:], func(c criterion) bool { return c.Key == by })
-	if which < 0 {
+	if which < 0 && by != "" {
 		return page{}, pb.Refuse(pb.Reason_REASON_MALFORMED, "hosts are not ranked by %.40q", by)
 	}
 	number, err := askedPage(r)
@@ -129,6 +132,13 @@ func (x *Explorer) ranking(ctx context.Context, r *http.Request) (page, error) {
 	e, err := x.askedSealedEpoch(ctx, r)
 	if err != nil {
 		return page{}, err
+	}
+	switch {
+	case by != "":
+	case e.GetParams().GetShadow():
+		which = byWeight
+	default:
+		which = byReward
 	}
 	view := rankingView{Epoch: e, Criteria: criteria[:], By: criteria[which], Query: r.URL.Query().Get("q")}
 	err = x.record.study(ctx, e, func(s *sealed) {

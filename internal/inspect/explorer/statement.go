@@ -35,8 +35,21 @@ func (r recordAPI) GetHost(ctx context.Context, ask *pb.GetHostRequest) (*pb.Get
 	return callAndKeep(ctx, r.record, (*client.Client).GetHost, ask)
 }
 
+// GetAccount needs a quorum, and a settled epoch's page does not. So the held record has no account that it has not kept.
 func (r recordAPI) GetAccount(ctx context.Context, ask *pb.GetAccountRequest) (*pb.GetAccountResponse, error) {
-	return callAndKeep(ctx, r.record, (*client.Client).GetAccount, ask)
+	found, err := callAndKeep(ctx, r.record, (*client.Client).GetAccount, ask)
+	if r.held && lacksQuorum(err) {
+		return nil, pb.Refuse(pb.Reason_REASON_NOT_FOUND, "no account is held")
+	}
+	return found, err
+}
+
+func (r recordAPI) ListHistory(ctx context.Context, ask *pb.ListHistoryRequest) (*pb.ListHistoryResponse, error) {
+	return callAndKeep(ctx, r.record, (*client.Client).ListHistory, ask)
+}
+
+func (r recordAPI) ListOrders(ctx context.Context, ask *pb.ListOrdersRequest) (*pb.ListOrdersResponse, error) {
+	return call(ctx, r.record, (*client.Client).ListOrders, ask)
 }
 
 func (r recordAPI) ListStatement(ctx context.Context, ask *pb.ListStatementRequest) (*pb.ListStatementResponse, error) {

@@ -21,14 +21,29 @@ function element(tag, className, ...children) {
   return made;
 }
 
+/** @type {Map<HTMLInputElement, { name: string, text: Promise<string> }>} */
+const chosen = new Map();
+
+/**
+ * Reads the file that the visitor has just chosen, and empties the input. A browser tells of no change if the same path is chosen again.
+ * @param {HTMLInputElement} input
+ */
+function take(input) {
+  const file = input.files?.[0];
+  if (!file) return;
+  chosen.set(input, { name: file.name, text: file.text() });
+  input.value = "";
+  check();
+}
+
 /**
  * Returns the text of the file that the visitor has chosen, or else of the explorer's own.
  * @param {HTMLInputElement} input
  * @param {string} address
  */
 async function read(input, address) {
-  const chosen = input.files?.[0];
-  if (chosen) return chosen.text();
+  const file = chosen.get(input);
+  if (file) return file.text;
   const response = await fetch(address);
   if (response.ok) return response.text();
   const problem = await response.json().catch(() => ({}));
@@ -53,7 +68,7 @@ function details({ key, row, epoch, stamp, network }) {
         ["Benchmark", `${Number(row.class.workMs) / 1000} s of ${row.class.puzzle} at cost ${row.class.cost}`],
       ]
     : [];
-  return [["Key", key], ...ofRow, ["Settled", `epoch ${epoch}, ${new Date(Number(stamp)).toUTCString()}`], ["Network", network]];
+  return [["Key", key], ...ofRow, ["Settled", `epoch ${epoch}, ${new Date(Number(stamp)).toUTCString()}`], ["Network", network], ["File", chosen.get(proofFile)?.name ?? ""]];
 }
 
 /**
@@ -66,13 +81,13 @@ function describe(proven, tookMs) {
   const rows = details(proven)
     .filter(([, text]) => text !== "")
     .map(([label, text]) => element("tr", "", element("th", "", label), element("td", "", element("bdi", "", text))));
-  const trust = networkFile.files?.length
+  const trust = chosen.has(networkFile)
     ? "It was checked against your own network file."
     : "The network file is this explorer's. Compare the network with your own, or use your own file.";
   return [
     element("p", "well", `Verified in this browser in ${Math.ceil(tookMs)} ms: a majority of keepers signed this.`),
     element("p", "card headline", "This key has ", element("b", "", amount), ` in epoch ${proven.epoch + 1n}.`),
-    ...(proven.shadow ? [element("p", "warning", "The network runs in shadow, so no bond stands behind its weights.")] : []),
+    ...(proven.shadow ? [element("p", "warning", "That epoch ran in shadow, so no bond stood behind its weights.")] : []),
     element("section", "card", element("table", "proven", element("tbody", "", ...rows)), element("p", "note", trust)),
   ];
 }
@@ -83,7 +98,7 @@ let checks = 0;
 async function check() {
   const own = ++checks;
   checked.replaceChildren();
-  if (!served && !proofFile.files?.length) return;
+  if (!served && !chosen.has(proofFile)) return;
   let shown;
   let failure = "No proof";
   try {
@@ -95,9 +110,11 @@ async function check() {
   } catch (error) {
     shown = [element("p", "warning", `${failure}: ${error instanceof Error ? error.message : error}`)];
   }
-  if (own === checks) checked.replaceChildren(...shown);
+  if (own !== checks) return;
+  checked.replaceChildren(...shown);
+  if (served?.parentElement) served.parentElement.hidden = failure === "No proof" || chosen.has(proofFile);
 }
 
 files.hidden = false;
-files.addEventListener("change", check);
+for (const input of [proofFile, networkFile]) input.addEventListener("change", () => take(input));
 check();
