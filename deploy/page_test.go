@@ -71,7 +71,7 @@ func followPage(t *testing.T, page, dir string, variables ...string) {
 	shell := exec.CommandContext(ctx, "bash", "-euv", "-o", "pipefail", "-c", script)
 	shell.Env = append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "no_proxy=127.0.0.1", "ASSAY_WAIVE=")
 	shell.Env = append(shell.Env, variables...)
-	for _, name := range strings.Fields("K1 K2 K3 K4 K5 K6 K7 RELAY SITE") {
+	for _, name := range strings.Fields("K1 K2 K3 K4 K5 K6 K7 RELAY RELAY2 SITE") {
 		shell.Env = append(shell.Env, name+"="+freePair(t))
 	}
 	transcript := get(os.Create(filepath.Join(dir, "page.log")))
