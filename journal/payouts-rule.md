@@ -37,6 +37,15 @@ We took record time in the tests to stand still with the keepers' clock. It runs
 
 ## What it costs
 
+With one keeper, on a machine with over ten times as much work as cores, 100,000 rows took this long. Each was run once.
+
+| run | seconds | of those, the bank's |
+| --- | --- | --- |
+| debit and send all | 11.8 | 4.4 |
+| watch them | 7.4 | 1.9 |
+| `--reconcile` on an empty folder | 6.3 | 1.0 |
+| the same, with 10,000 to look up and send | 10.6 | 1.5 |
+
 - Nothing is sent while the keepers are away. Version 7 sent what its files called debited.
 - A debit that stays unsent for longer than the watch needs `--send`.
 - Each run lists the orders since the oldest watched debit.

@@ -3,6 +3,8 @@ package payout
 import (
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -23,55 +25,72 @@ var bankWords = map[string]*word{
 
 // everyCase yields each state of the record, the bank and the folder, with each word of the operator's.
 func everyCase() iter.Seq2[string, facts] {
+	states, said := []state{debited, pending, sent, bounced, returned}, slices.Sorted(maps.Keys(bankWords))
+	const credits, switches = 3, 7
 	return func(yield func(string, facts) bool) {
-		for said, w := range bankWords {
-			for _, was := range []state{debited, pending, sent, bounced, returned} {
-				for _, c := range []credit{noCredit, itsReturn, otherCredit} {
-					for bits := range 1 << 7 {
-						is := func(bit int) bool { return bits>>bit&1 == 1 }
-						f := facts{
-							record: onRecord{isDebited: is(0), isRecent: is(1), credit: c}, bank: w, file: payment{Amount: amount, State: was},
-							isScripts: is(2), vouched: is(3), hasHeir: is(4),
-						}
-						if is(5) {
-							f.file.Doubt = "an earlier doubt"
-						}
-						if is(6) {
-							f.file.Settled = "a doubt that was settled"
-						}
-						if !yield(fmt.Sprintf("the bank says %s of %+v", said, f), f) {
-							return
-						}
-					}
-				}
+		for left := range len(states) * len(said) * credits << switches {
+			pick := func(of int) (digit int) {
+				digit, left = left%of, left/of
+				return digit
+			}
+			either := func() bool { return pick(2) == 1 }
+			says := said[pick(len(said))]
+			f := facts{
+				record: onRecord{isDebited: either(), isRecent: either(), credit: credit(pick(credits))}, bank: bankWords[says],
+				file:      payment{Amount: amount, State: states[pick(len(states))], Doubt: []string{"", "an old doubt"}[pick(2)], Settled: []string{"", "another"}[pick(2)]},
+				isScripts: either(), vouched: either(), hasHeir: either(),
+			}
+			if !yield(fmt.Sprintf("the bank says %s of %+v", says, f), f) {
+				return
 			}
 		}
 	}
 }
 
+// faultsOfSending says, for each promise about sending, whether a verdict breaks it.
+func faultsOfSending(f facts, v verdict) map[string]bool {
+	was := f.file.State
+	isUntouched := was == debited && f.file.Doubt == "" && f.file.Settled == ""
+	isUnpaid := f.record.isDebited && f.bank == nil && f.record.credit != itsReturn
+	isSurelyUnpaid := isUnpaid && f.record.isRecent && f.record.credit == noCredit
+	return map[string]bool{
+		"no folder makes it send":        v.step == send && !isSurelyUnpaid && (!isUnpaid || !f.vouched),
+		"what was paid once is not sent": v.step == send && (was == sent || was == returned || was == bounced || was == pending && !f.vouched),
+		"what is surely unpaid is sent":  isSurelyUnpaid && isUntouched && v.step != send,
+		"silence makes no payment sent":  f.bank == nil && v.state == sent && was != sent,
+	}
+}
+
+func faultsOfReturns(f facts, v verdict) map[string]bool {
+	was := f.file.State
+	saysReturned := f.bank != nil && f.bank.state == bounced && f.bank.amount == amount
+	return map[string]bool{
+		"a return needs the bank's word": v.step == giveBack && !saysReturned && (f.bank != nil || was != bounced && was != returned),
+		"no return is credited twice":    v.step == giveBack && (f.record.credit == itsReturn || f.record.credit == otherCredit && !f.hasHeir),
+		"a plain return is credited":     saysReturned && f.record.credit == noCredit && !f.isScripts && f.file.Settled == "" && v.step != giveBack,
+	}
+}
+
+func faultsOfNaming(f facts, v verdict) map[string]bool {
+	was := f.file.State
+	saysPaid := f.bank != nil && f.bank.state != bounced
+	isAccountedFor := f.record.credit == itsReturn || saysPaid || f.file.Settled != "" ||
+		was == sent && !f.record.isRecent || was == returned && f.record.credit == otherCredit
+	return map[string]bool{
+		"paid and credited is named":       saysPaid && f.record.credit != noCredit && v.step != dispute,
+		"nothing is passed over unsaid":    v.step == rest && !isAccountedFor,
+		"what is named has a reason":       (v.step == name || v.step == dispute) != (v.why != ""),
+		"a dispute outlasts the bank's ID": f.bank == nil && f.file.Doubt != "" && v.step != dispute,
+	}
+}
+
 func TestTheRuleHoldsInEveryStateOfRecordBankAndFolder(t *testing.T) {
 	for what, f := range everyCase() {
-		v, was := judge(f), f.file.State
-		isUntouched := was == debited && f.file.Doubt == "" && f.file.Settled == ""
-		isUnpaid := f.record.isDebited && f.bank == nil && f.record.credit != itsReturn
-		isSurelyUnpaid := isUnpaid && f.record.isRecent && f.record.credit == noCredit
-		saysReturned := f.bank != nil && f.bank.state == bounced && f.bank.amount == amount
-		saysPaid := f.bank != nil && f.bank.state != bounced
-		isAccountedFor := f.record.credit == itsReturn || saysPaid || f.file.Settled != "" ||
-			was == sent && !f.record.isRecent || was == returned && f.record.credit == otherCredit
-		for promise, isBroken := range map[string]bool{
-			"no folder makes it send":          v.step == send && !isSurelyUnpaid && (!isUnpaid || !f.vouched),
-			"what was paid once is not sent":   v.step == send && (was == sent || was == returned || was == bounced || was == pending && !f.vouched),
-			"what is surely unpaid is sent":    isSurelyUnpaid && isUntouched && v.step != send,
-			"a return needs the bank's word":   v.step == giveBack && !saysReturned && (f.bank != nil || was != bounced && was != returned),
-			"no return is credited twice":      v.step == giveBack && (f.record.credit == itsReturn || f.record.credit == otherCredit && !f.hasHeir),
-			"a plain return is credited":       saysReturned && f.record.credit == noCredit && !f.isScripts && f.file.Settled == "" && v.step != giveBack,
-			"paid and credited is named":       saysPaid && f.record.credit != noCredit && v.step != dispute,
-			"nothing is passed over unsaid":    v.step == rest && !isAccountedFor,
-			"silence makes no payment sent":    f.bank == nil && v.state == sent && was != sent,
-			"what is named has a reason":       (v.step == name || v.step == dispute) != (v.why != ""),
-			"a dispute outlasts the bank's ID": f.bank == nil && f.file.Doubt != "" && v.step != dispute,
-		} {
+		v := judge(f)
+		faults := faultsOfSending(f, v)
+		maps.Copy(faults, faultsOfReturns(f, v))
+		maps.Copy(faults, faultsOfNaming(f, v))
+		for promise, isBroken := range faults {
 			if isBroken {
 				t.Fatalf("%q is broken by %+v: %s", promise, v, what)
 			}
