@@ -69,3 +69,14 @@ func TestAnAccountWhosePaymentsKeepComingBackAlerts(t *testing.T) {
 	p.alertsAfter(pay+" 2>&1 | grep '"+closed+" has come back, as did the one before'", 0).wantFiring("AssayPayoutsFailing")
 	p.alertsAfter("rm closed; "+pay, 0).wantFiring()
 }
+
+func TestNoPayoutBeginsWithoutABackupAndADelayOrTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	p, earned := newPayerOwing(t, 1)
+	const pay = "unset ASSAY_WAIVE; pay --metrics-file payouts.prom"
+	p.alertsAfter(pay, 2).wantFiring("AssayPayoutsFailing")
+	p.wantExit(pay+" --waive delay", 2, "--waive backup")
+	p.wantExit(pay+" --waive backup", 2, "--waive delay")
+	p.wantExit("ls payouts/*.payout && exit 9; "+pay+" --waive backup,delay", 0, "Sent 100")
+	p.wantAllPaid(earned)
+}
