@@ -91,6 +91,8 @@ func (i interceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		// Without this, nginx holds messages back until its buffer is full.
+		conn.ResponseHeader().Set("X-Accel-Buffering", "no")
 		return i.wireError(i.run(conn.Spec().Procedure, func() error { return next(ctx, conn) }))
 	}
 }
