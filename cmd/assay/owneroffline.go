@@ -2,12 +2,12 @@ package main
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"kestrelgrid.example/assay/internal/owner"
+	"kestrelgrid.example/assay/internal/support/textfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -59,7 +59,7 @@ func ownerSendCommand(f *ownerFlags) *cobra.Command {
 }
 
 func readOwnerOrder(path string) (*pb.OwnerOrder, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
