@@ -185,10 +185,10 @@ func (n *Node) peers() []*link {
 }
 
 // warnOf logs at most one warning a minute about a keeper.
-func (n *Node) warnOf(l *link, text string) {
+func (n *Node) warnOf(l *link, text string, details ...any) {
 	if n.ticks >= l.warnTick {
 		l.warnTick = n.ticks + 60*second
-		n.cfg.Logger.Warn(text, "keeper", l.id)
+		n.cfg.Logger.Warn(text, append([]any{"keeper", l.id}, details...)...)
 	}
 }
 

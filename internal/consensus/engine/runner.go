@@ -284,7 +284,7 @@ func (r *Runner) Deliver(from uint64, data []byte) { // guard: runner-deliver
 		}
 	}
 	if err != nil {
-		r.node.cfg.Logger.Warn("dropped a message", "from", from, "reason", err)
+		r.with(func(n *Node) { n.warnOf(n.link(from), "dropped a message", "reason", err) })
 		return
 	}
 	r.with(func(n *Node) { n.Step(m) })
