@@ -1,0 +1,51 @@
+# The testers of the fixes
+
+Testers are models that wrote none of the code. Each had the promises and the known bugs, and showed its finds on real processes, with a control. The machine's eight cores were very busy throughout. "Open" means that [the known issues](../README.md#known-issues) have it.
+
+## The checking of claims, at 89479f2f
+
+One keeper of six was a faulty build.
+
+| find | outcome |
+| --- | --- |
+| A trickle of false accusations held an epoch with 60 s of windows open for 187 s. | [fixed](bugs/accusations-held-a-claim-open.md) |
+| One true accusation in an unbonded sample spared 9 of 36 fakes their bonds. | [fixed](bugs/accusations-held-a-claim-open.md) |
+| Accusing every sample made the others run 256 a claim, where they are sized for 149. | open |
+
+**What held.** Eight epochs of 53 claims had second committees, and then paused, wiped, replaced and killed keepers, bans and a new class. In three, one keeper sent random rulings. Every opened true claim was paid, every fake was rejected, no honest bond burnt, and the audit named the liar. Each escalation was ended with `--at-once`, so owed slots were not tested. The second verifier was too slow, and was stopped.
+
+**Leads.**
+
+- In a starved run with units of 400 ms, 2 true claims of 7 were abandoned. One keeper with no result and a liar are enough to give a claim up.
+- By reading, the trickle could also get trial and spoilt claims given up at the second deadline.
+- Only an audit names a false accuser, and that needs a settled epoch.
+- By reading, a removed keeper's vouches and give-ups outlast the change of roster.
+- Not played: second committees under a module or in a second class, and a change of module in escalation.
+
+## Clients' records beside a lying relay, at 89479f2f
+
+The liar was a mock with one relay's TLS key. All six keepers were sound. No confirmed data was lost, and no bond burnt.
+
+| find | outcome |
+| --- | --- |
+| One flipped bit in an export made the auditor fail a sound epoch, and skip its credits for good. | [fixed](bugs/137-one-keepers-word.md#a-lying-relay) |
+| `assay books --month` printed swapped names and false totals. | fixed |
+| The repeat of a debit that was carried out exited with 2. | fixed |
+| The feed ran a minute late, and the relay was never left. | fixed |
+| A look-up rested on one keeper while all six served. | fixed |
+| A relay that sat on `GetModule` cost 3 of 8 hosts an epoch. | open |
+
+**What held.** In 18 epochs with 652 commands, the relay held, refused, replayed, garbled, doubled and dropped calls. All claims passed, each credit counted once, no statement was stale, and the feeds were whole. In 13 more, relays, five keepers and the operator's key were replaced under clients with their first network file. All were paid in full, and 73 orders were carried out once each.
+
+**Leads.** Most hosts left the liar before the seal, so few ballots met it. By reading, one faulty keeper could do the first three where there are no relays. Commands took 10 to 15 s once their file's relays were gone.
+
+## The operator's tools, at 89479f2f
+
+| find | outcome |
+| --- | --- |
+| The repair of a lost bucket stalled once somebody had read 64 old epochs. | open |
+| `assay losses` paid a leased host in full once its weight had faded to 0. | [fixed](bugs/139-figures-are-wrong.md); a host whose long lease has just ended still gets nothing |
+| Sound keepers with and without a bucket disagreed on a long statement, so `statement` and `credit --earnings` failed. | open |
+| `assay follow --from` hung beside keepers of version 6, and called their signatures false. | open |
+
+Its notes list nothing that held. Whether a restart frees the stalled repair was not tried. The project's test of that stall also showed it in some runs with no reader.
