@@ -143,3 +143,15 @@ func TestTwoNetworksPayThroughOneBank(t *testing.T) {
 		t.Errorf("the bank has %+v", sent)
 	}
 }
+
+func TestWhatVersion7OnlyTookToBeSentIsNamed(t *testing.T) {
+	t.Parallel()
+	p, earned := newPayerOwing(t, 2)
+	unsent := fmt.Sprintf("%x", earned[0].Key)
+	p.wantExit("echo "+unsent+" >stuck; pay", 4, "has not taken it")
+	// This is the file that its --reconcile wrote for an old payout.
+	p.wantExit(`rm stuck; sed -Ei '1s/"format":2/"format":1/; 1s/"(made|last_news)":"[^"]+"/"\1":"2020-01-01T00:00:00Z"/g; 1s/"finished":false/"finished":true/
+		s/"state":"debited"/"state":"sent"/' payouts/*.payout; pay`, 4, unsent)
+	p.wantExit("pay --send 1", 0, "Sent 100 (payments: 1)")
+	p.wantAllPaid(earned)
+}

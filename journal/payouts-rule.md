@@ -55,5 +55,5 @@ With one keeper, on a machine with over ten times as much work as cores, 100,000
 
 - If the bank forgets an ID within the watch, and the folder has no word of it either, the payment is sent again.
 - If a refounding has lost a debit and the folder has lost it too, only the bank's books show it.
-- A file of version 7 that says `sent` is believed once the watch is over, even if its `--reconcile` had only guessed that.
+- What version 7's `--reconcile` only took to be sent is found by its file's two equal times, and named. A return in that payout since then hides the guess.
 - The lock on the bank's calls is in the folder, so it is lost with it.

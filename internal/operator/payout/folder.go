@@ -78,9 +78,6 @@ func readPayout(path string, withPayments bool) (*payout, error) {
 	if p.Format < 1 || p.Format > fileFormat {
 		return nil, fmt.Errorf("%s has format %d, and this program reads formats 1 to %d", path, p.Format, fileFormat)
 	}
-	if p.Format == 1 {
-		p.LastLook = time.Time{} // a machine's wrong clock may have ended the watch
-	}
 	for withPayments && len(p.payments) < p.Rows {
 		m := new(payment)
 		if err := lines.Decode(m); err != nil {
@@ -91,7 +88,22 @@ func readPayout(path string, withPayments bool) (*payout, error) {
 		}
 		p.payments = append(p.payments, m)
 	}
+	if p.Format == 1 {
+		p.dropGuesses()
+	}
 	return p, nil
+}
+
+// dropGuesses takes out of a payout what version 7 wrote without the word of the record or the bank.
+func (p *payout) dropGuesses() {
+	p.LastLook = time.Time{} // a machine's wrong clock may have ended the watch
+	// Its --reconcile called an old payout sent, and gave both times the same value. Any word of the bank's would have been later.
+	if p.Number == 0 || !p.LastNews.Equal(p.Made) {
+		return
+	}
+	for _, m := range p.in(sent) {
+		m.State, p.Undated = debited, true
+	}
 }
 
 // open follows no link that root must not.
