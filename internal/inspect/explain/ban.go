@@ -42,14 +42,19 @@ type pastBan struct {
 	epoch *pb.Epoch
 	// host and owner have their keys, and their bans as of the last order.
 	host, owner *pb.Account
+	// claimedIn is the epoch of the host's last record, if that has a claim. No ban had begun by then, whatever a restart of the work makes the stamps say.
+	claimedIn uint64
 	// isKnown says that an order has named one of them, and that no later one was too long to be listed.
 	isKnown bool
 }
 
-// read takes the orders from an epoch on. A ban ends a host's weight, so none that counts is older than the host's last record.
-func (b *pastBan) read(ctx context.Context, since uint64) error {
+// read takes the orders from the host's last record on, which may be nil. A ban ends a host's weight, so none that counts is older.
+func (b *pastBan) read(ctx context.Context, last *pb.HostRecord) error {
+	if last.GetClaim() != nil {
+		b.claimedIn = last.GetEpoch()
+	}
 	get := func(token string) (*pb.ListOrdersResponse, error) {
-		return b.api.ListOrders(ctx, &pb.ListOrdersRequest{FirstEpoch: since, LastEpoch: b.epoch.GetNumber(), PageToken: token})
+		return b.api.ListOrders(ctx, &pb.ListOrdersRequest{FirstEpoch: last.GetEpoch(), LastEpoch: b.epoch.GetNumber(), PageToken: token})
 	}
 	for order, err := range paging.Items((*pb.ListOrdersResponse).GetOrders, get) {
 		if err != nil {
@@ -81,7 +86,7 @@ func (b *pastBan) apply(ctx context.Context, order *pb.OrderSummary, a *pb.Accou
 		return err
 	}
 	from := order.GetEpoch()
-	if order.GetStamp() > found.GetEpoch().GetWorkAt() {
+	if order.GetStamp() > protocol.ChallengeAt(found.GetEpoch()) || from == b.claimedIn {
 		from++
 	}
 	b.isKnown = true

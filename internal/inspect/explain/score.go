@@ -94,7 +94,7 @@ func (m *means) readPastBan(ctx context.Context, api ScoreAPI, owner []byte) err
 		return err
 	}
 	past := pastBan{api: api, epoch: m.epoch, host: &pb.Account{Key: m.host.GetKey()}, owner: &pb.Account{Key: owner}}
-	if err := past.read(ctx, last.GetEpoch()); err != nil {
+	if err := past.read(ctx, last); err != nil {
 		return err
 	}
 	switch {
