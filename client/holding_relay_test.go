@@ -9,16 +9,15 @@ import (
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
+	"kestrelgrid.example/assay/protocol"
 )
 
-// besideAHoldingRelay returns a client whose home holds some questions, and has been so slow that none is soon late.
+// besideAHoldingRelay returns a client whose home holds some questions, in a crowd whose queue could explain that.
 func besideAHoldingRelay(t *testing.T, options Options, holds func(*pb.Question) bool) (_ *Client, other *mock) {
 	network, mocks := startRelays(t, 2)
 	c, preferred := newClient(t, network, mocks, options)
 	must[any](t)(nil, claim(t, c))
-	for range 10 {
-		c.route.memory.Pace.Note(5*time.Second, true)
-	}
+	c.signed.noteEpoch(&pb.Epoch{Params: protocol.DefaultParams()}, 5000)
 	preferred[0].onQuestion = func(ctx context.Context, q *pb.Question) {
 		if holds(q) {
 			<-ctx.Done()

@@ -31,7 +31,7 @@ By reading, the explorer and a host's log dropped the client's warning of a lone
 
 None of this was timed.
 
-- A plain `Watch` asks two keepers, and a third if their times differ.
+- A plain `Watch` waits at one keeper. It then asks two, and a third if their times differ. A first try had both hold the request, and a frozen one then held the news up for the whole wait.
 - On a busy record, the first page of a list of accounts is read three times, to align it. If over 65,536 changes to accounts come during a list, its later pages agree only while no claim changes them, so it may have to wait for a pause in the claims.
 - A look-up that only one keeper answers dials all the others first.
 - An opening with no acknowledgement counts as made a quarter of a second and a round trip later.
