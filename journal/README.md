@@ -235,6 +235,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [Classes of machine](classes.md) | A class is a run of the one sealed list, and keepers check a small one alone. |
 | [Planted bugs that survive a rename](planting-bugs.md) | A comment marks the line, and a pattern finds the code. |
 | [The tests' time](test-time.md) | It went to waiting in turn, not to sleeps. |
+| [CI on eight cores](ci-on-eight-cores.md) | Stages keep heavy work away from keepers on the real clock, and what needs 32 cores runs apart. |
 
 ## Checking
 

@@ -1,6 +1,39 @@
 # CI on eight cores
 
+**Decision.** `.ci/run` has every test, the linters and the fault check, in stages that never put heavy work beside keepers on the real clock. `.ci/large` has the race detector, the simulation's planted bugs and the faulty builds, unchanged, for 32 cores.
+
+## The problem
+
+`.ci/run` took 30 to 42 minutes on 32 cores, and refused two submissions of four, each for a test that failed by chance. It now has 8 cores and 40 minutes.
+
+It started everything at once, and lowered the priority of the heavy packages. A priority counts for each thread, so 200 threads at `nice 10` still outweigh twenty at the normal one. Keepers on the real clock take a starved second for an outage.
+
 ## The question for a 32-core machine
 
-`.ci/run` took 30 to 42 minutes on 32 cores, and now has 8 cores and 40 minutes. Which of the race detector, the planted bugs
-and the builds for other systems need the larger machine? We run each there once, with its CPU time counted, on one machine of 32 cores.
+Which checks need the larger machine? We ran each candidate there once, and counted its CPU. Packages marked * were counted on the 8 cores.
+
+| check | CPU, s | where it is now |
+| --- | --- | --- |
+| the simulation's planted bugs | 4,935 | `.ci/large` |
+| the race detector: compiling; the rules; virtual time | 476; 1,417; 504 | `.ci/large` |
+| the faulty builds | not counted: stopped after 7 minutes, unfinished | `.ci/large` |
+| the full tests of `virtual`; `sim`; `host`; `upgrade`*; `keeper`*; `tournament` | 1,684; 779; 584; 543; 285; 277 | `.ci/run` |
+| compiling every test, with an empty cache | 675 | `.ci/run` |
+| the linter, and each other system, with an empty cache | 361, and 420 | `.ci/run` |
+| the engine's planted bugs | 65 | `.ci/run` |
+
+Eight cores have 19,200 s in 40 minutes, and the tests on the real clock must leave most of theirs idle.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| Fewer seeds | The tests would be looser. |
+| Heavy work in the scheduler's idle class, beside the rest | Not tried. It would starve in turn, and a module's unit has a limit of 10 s on the real clock. |
+| **Stages, one after another** | It costs idle cores, and removes the cause. |
+
+A stage that fails no longer ends the run, so one run shows all that is wrong.
+
+## The second question
+
+Do the checks of `.ci/large` and the sweeps in virtual time pass on the fixes of rank 1, and do 100,000 schedules with old rosters have no fork or stall? Those are about nine hours of CPU, so they run on one machine of 32 cores.
