@@ -20,6 +20,8 @@ At first "stayed" had a tolerance of 1% too. In 2 of 80 seeded incidents a host 
 
 **Tests.** `TestALossIsWithinAHundredthOfWhatTheSameEpochsPayWithoutTheIncident` plays the real rules with and without an incident, beside ten kinds of change; `-incidents` sets the count. Also `TestFoundingWeightsAreNotTakenForScores`, `TestALeaseIsNoLossOnceTheWeightHasFaded` and `TestAHostsOwnAbsenceIsNoLoss`.
 
+Of 120 incidents (`-incidents 12`), 117 were within 1% for every host, or refused. Two gave nothing for a loss of 9, where an epoch pays thousands. One, in the first live epoch, gave 4,842 for 4,778. The likely cause is the rules' rounding of weights, which the twin does not repeat exactly.
+
 **Cost.** An incident at a change of puzzle must be priced by hand. A host that happened to miss the epoch before gets nothing until it claims again. A span from epoch 1 is read twice.
 
 **Open.** A host that has shown no pace gets nothing until its first accepted claim. That includes one whose long lease ends in the incident (`TestKnownIssueAHostThatIsDueBackFromALongLeaseIsGivenNoLoss`). The return of weight is a forecast at the last epoch's prices.
