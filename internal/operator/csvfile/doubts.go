@@ -129,7 +129,11 @@ func (s *sheet) checkCommas(cells []string, text string) error {
 }
 
 // doubtSplit doubts a number whose comma may have split it. That would change each of some figures, so the total of any settles it.
+// That of fractions may be rounded, and so vouches for no other column.
 func (s *sheet) doubtSplit(number, plain string, figures []string) error {
+	if len(figures) > 1 {
+		figures = slices.DeleteFunc(slices.Clone(figures), func(figure string) bool { return figure == s.fraction })
+	}
 	doubt := func(figure string) error {
 		return s.control.doubt(figure, number+" may be one number, which its comma splits into two cells", "write it as "+plain)
 	}

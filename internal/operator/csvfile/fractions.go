@@ -22,20 +22,26 @@ func hasTwoReadings(text string) bool {
 	return ambiguousNumber.MatchString(text) || zerosOrGroup.MatchString(text)
 }
 
-// readWeights gives each row the weight in its cell. If there is a control total, it says how 1.234 is meant.
-// Without one that is a decimal if other cells use its mark so, or if all are like it, since only proportions count.
+// areAlike reports whether all cells but zeros are like 1.234, with one mark.
+func areAlike(cells []string, mark string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool {
+		return cell != "0" && (!strings.Contains(cell, mark) || !ambiguousNumber.MatchString(cell))
+	})
+}
+
+// readWeights gives each row the weight in its cell. 1.234 is a decimal if all are like it: only proportions count, and a repeat must find
+// the same weights with or without a control total. Otherwise that total says how it is meant, or else other cells that use its mark.
 func readWeights(rows []MarketRow, cells []string, totals Totals) error {
 	if total, given := totals[TotalFlag]; given {
-		return readWeightsByTotal(rows, cells, total)
+		if err := readWeightsByTotal(rows, cells, total); err != nil || !areAlike(cells, ".") && !areAlike(cells, ",") {
+			return err
+		}
 	}
 	isDecimalMark := func(mark string) bool {
 		shows := func(cell string) bool {
 			return strings.Contains(cell, mark) && fraction.MatchString(cell) && !hasTwoReadings(cell)
 		}
-		differs := func(cell string) bool {
-			return cell != "0" && (!strings.Contains(cell, mark) || !ambiguousNumber.MatchString(cell))
-		}
-		return slices.ContainsFunc(cells, shows) || !slices.ContainsFunc(cells, differs)
+		return slices.ContainsFunc(cells, shows) || areAlike(cells, mark)
 	}
 	pointIsDecimal, commaIsDecimal := isDecimalMark("."), isDecimalMark(",")
 	return setWeights(rows, cells, func(cell string) (float64, error) {
@@ -58,7 +64,7 @@ func readWeightsByTotal(rows []MarketRow, cells []string, total string) error {
 		// The total is read as the cells are, or else they could be a thousand times what it says.
 		want, err := read(total)
 		sum := sumOfWeights(rows)
-		if err != nil || roundsTo(sum, want) {
+		if err != nil || roundsTo(sum, want, withoutGroups(total, groupMarks)) {
 			return err
 		}
 		sums = append(sums, strconv.FormatFloat(sum, 'g', 15, 64))
@@ -74,10 +80,13 @@ func withoutGroups(text, mark string) string {
 	return strings.ReplaceAll(text, mark, "")
 }
 
-// roundsTo reports whether a sum is a total, to the last decimal that the total has.
-func roundsTo(sum, total float64) bool {
+// roundsTo reports whether a sum is a total, to the last decimal that the total was typed with.
+func roundsTo(sum, total float64, typed string) bool {
 	const errorOfAdding = 1e-12
 	_, decimals, _ := strings.Cut(strconv.FormatFloat(total, 'f', -1, 64), ".")
+	if plain := fraction.FindStringSubmatch(typed); plain != nil && plain[3] == "" {
+		decimals = plain[2]
+	}
 	return math.Abs(sum-total) <= math.Pow10(-len(decimals))/2+errorOfAdding*total
 }
 

@@ -75,6 +75,7 @@ func TestAMarketsTableIsHeldToTheRulesOfOtherFunds(t *testing.T) {
 		{"Name,Score,Closing balance\na,1,3\n", nil, "[1:3]"},
 
 		{typed, nil, "line 4: 2,5 may be one number"},
+		{typed, Totals{TotalFlag: "10"}, "give --total-balance"},
 		{typed, Totals{BalanceFlag: "12300"}, "adds up to 10505"},
 		{typed, Totals{BalanceFlag: "10505"}, "[3:4000 5:6500 2:5]"},
 		{"name,score,balance,region,note\na,3,4000,eu\nc,2,5,1800,eu\n", nil, "line 3: 2,5 may be"},
@@ -90,11 +91,12 @@ func TestAMarketsTableIsHeldToTheRulesOfOtherFunds(t *testing.T) {
 		{"name,score\na,0.8731\nb,1.0000\n", Totals{TotalFlag: "1.8731"}, "[0.8731:0 1:0]"},
 		{"name,score\na,0.8731\nb,1.0000\n", Totals{TotalFlag: "2"}, "[0.8731:0 1:0]"},
 		{"name,score\na,0.8731\nb,1.0000\n", Totals{TotalFlag: "1.8732"}, "adds up to 1.8731"},
+		{"name,score\na,0.8731\nb,1.0000\n", Totals{TotalFlag: "2.00"}, "adds up to 1.8731"},
 		{"name,score\na,7\nb,1.0000\n", nil, "give --total"},
 		{"name,score\na,12.375\nb,3\n", nil, "give --total"},
 		{"name,score\na,12.375\nb,3\n", Totals{TotalFlag: "15.375"}, "[12.375:0 3:0]"},
 		{"name,score\na,12.375\nb,3\n", Totals{TotalFlag: "12378"}, "[12375:0 3:0]"},
-		{"name,score\na,\"2,500\"\nb,\"12,000\"\n", Totals{TotalFlag: "14500"}, "[2500:0 12000:0]"},
+		{"name,score\na,\"2,500\"\nb,\"12,000\"\n", Totals{TotalFlag: "14600"}, "adds up to 14.5 or 14500"},
 	} {
 		if got := readMarket(t, c.text, c.totals); !strings.Contains(got, c.want) {
 			t.Errorf("%q with %v gives %s, want %s", c.text, c.totals, got, c.want)
@@ -109,5 +111,15 @@ func TestAnAmountHasNoRivalAndIsPushedByNoDecimalComma(t *testing.T) {
 	} {
 		_, _, err := ReadAmounts(strings.NewReader(text), false, nil)
 		expectError(t, text, err, want)
+	}
+}
+
+// The weights go into the hash by which a repeat of go-live knows its file.
+func TestATotalChangesNoScaleOfScoresThatNeedNone(t *testing.T) {
+	const text = "name,score\na,\"2,500\"\nb,\"12,000\"\nc,0\n"
+	for _, totals := range []Totals{nil, {TotalFlag: "14500"}, {TotalFlag: "14.5"}} {
+		if got := readMarket(t, text, totals); got != "[2.5:0 12:0 0:0]" {
+			t.Errorf("with %v the file gives %s", totals, got)
+		}
 	}
 }
