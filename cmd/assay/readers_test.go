@@ -179,9 +179,8 @@ func TestNoDebitPublishesAnAddress(t *testing.T) {
 	}
 }
 
-func TestAPublicAddressThatIsReplacedHoldsUpNoPayout(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
+// withPublicAddresses returns a network in which three hosts are due 5 at addresses from before rules 7, and the rows that pay them.
+func withPublicAddresses(t *testing.T) (*keepertest.Cluster, []csvfile.Amount) {
 	founding := keepertest.New(t, keepertest.Options{})
 	founding.Play()
 	books := backupOf(t, founding)
@@ -197,6 +196,36 @@ func TestAPublicAddressThatIsReplacedHoldsUpNoPayout(t *testing.T) {
 	books.PayoutDelayMs, books.Version = 1, protocol.Version7
 	c := keepertest.New(t, keepertest.Options{From: books})
 	c.TakeAddresses(time.Millisecond)
+	return c, rows
+}
+
+func TestADebitThatIsRedoneFromItsReceiptPublishesNoAddress(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c, rows := withPublicAddresses(t)
+	rows[2].Address = "secret@bank"
+	redo := func() {
+		count, err := c.AsOperator().DebitAsBefore(t.Context(), "lost", rows, operator.DebitDue, operator.Receipt{ID: "lost", Rows: rows[:2]})
+		if err != nil || fmt.Sprint(count.Short) != "[3]" {
+			t.Errorf("the debit gives %+v, %v", count, err)
+		}
+	}
+	epoch := c.Epoch().GetNumber()
+	redo()
+	redo()
+	noError(t, c.Client.Instruct(t.Context(), c.Hosts[0].Signer, c.AddressOf(c.Hosts[0].Public(), "private")))
+	c.Play()
+	c.Play()
+	redo()
+	if logHas(t, c, epoch, "secret@bank") || !logHas(t, c, epoch, "lost") {
+		t.Error("the log has the address, or no debit")
+	}
+}
+
+func TestAPublicAddressThatIsReplacedHoldsUpNoPayout(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c, rows := withPublicAddresses(t)
 	for _, h := range c.Hosts[:2] {
 		noError(t, c.Client.Instruct(t.Context(), h.Signer, c.AddressOf(h.Public(), "private")))
 		c.Play()

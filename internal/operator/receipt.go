@@ -24,6 +24,7 @@ type Receipt struct {
 // debit, as that of a network founded from an earlier backup does, it takes just those rows, and is refused if one is short.
 func (o Operator) DebitAsBefore(ctx context.Context, id string, rows []csvfile.Amount, direction Direction, paid Receipt) (Transferred, error) {
 	o.Cautious, o.Safeguards = false, nil // the rows are paid, so it is too late to doubt them
+	o.withholds = true
 	parts, err := o.makeParts(ctx, id, rows, direction)
 	if err != nil {
 		return Transferred{}, err

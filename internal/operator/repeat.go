@@ -51,7 +51,8 @@ func (o Operator) makeRepeat(ctx context.Context, order *pb.Order, past *pb.Past
 		if err != nil {
 			return errNeedsEpoch(past, err)
 		}
-		if slices.EqualFunc(given, first.GetTransfers(), standsFor) && takeIfCarriedOut(order, first.GetTransfers(), past) {
+		logged := first.GetTransfers()
+		if slices.EqualFunc(given, logged, standsFor) && (takeIfCarriedOut(order, logged, past) || takeIfAlreadyPaid(order, logged, past)) {
 			return nil
 		}
 	}
