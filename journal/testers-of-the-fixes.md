@@ -49,3 +49,26 @@ The liar was a mock with one relay's TLS key. All six keepers were sound. No con
 | `assay follow --from` hung beside keepers of version 6, and called their signatures false. | open |
 
 Its notes list nothing that held. Whether a restart frees the stalled repair was not tried. The project's test of that stall also showed it in some runs with no reader.
+
+## Readers of addresses, `go-live`'s files and the judge, at 22476c98
+
+These are the fixes of bugs 134 to 136.
+
+| find | outcome |
+| --- | --- |
+| The true `--total 11.00` confirmed a file whose score `2,25` had made a balance 25. | Fixed: a total's zeros count, and one of scores vouches for no balance (`TestAMarketsTableIsHeldToTheRulesOfOtherFunds`). |
+| A debit that had withheld an address published it when it was redone from its receipt, after a refounding. | fixed (`TestADebitThatIsRedoneFromItsReceiptPublishesNoAddress`) |
+| `--total` changed the scale of scores such as `3,100`. A repeat without it said that nothing of the file was loaded. | Fixed (`TestATotalChangesNoScaleOfScoresThatNeedNone`). That replaces a test's row which wanted the larger scale. |
+| "After a disaster" made the old spare the new network's. | The step now has `--with`. |
+| A key that was revoked and granted a further right was credited twice under one ID. So was the successor of a key that had kept its role, which version 7 refused. | open |
+
+**What held.** Two of four keepers ran version 7, whose commands read and gave addresses. `keys replace` was killed 8 times as it renewed the spare, and each time a rekey lost no address and left the old spare blind. A joint key rekeyed by drafts, also after a grant had run out. A `go-live` that version 7 left at 10,000 of 10,104 rows was finished. Of 900 generated files of deposits none was misread. 51 that version 7 read rightly were refused, and the 8 of those that were looked at had two columns of amounts.
+
+**Changed tests** are as strict as before. Two of `go-live` only gained rows of zeros, that of addresses counts the spare's entry, and those of posts follow a moved method.
+
+**Leads.**
+
+- While one keeper runs version 7, a host of version 7 can give an address that a former reader opens.
+- By reading, a deposit key that is given `debit` still shares its IDs with other deposit keys, whose thief could then hold up payouts.
+- Under a joint key and with no payer, `draft send` of a grant advises a needless rekey.
+- Not played: recoveries, owners' addresses, and a payout by version 7 to a public address that has just been replaced.

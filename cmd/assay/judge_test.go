@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/signing"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -56,6 +57,16 @@ func TestOtherRightsReopenNoneOfAKeysIDs(t *testing.T) {
 		s.do("keys grant SECRET --limit 99 --may " + change[0] + "; credit --id day golf 5 --operator-key SECRET;" + change[1])
 		s.expect("credit --id day golf 6 --operator-key SECRET", exitBadInput, "a different order")
 	}
+}
+
+func TestKnownIssueAKeyThatIsGrantedAnewWithOtherRightsUsesItsIDsAgain(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, nil)
+	s.do("keys grant SECRET --limit 99 --may deposit; credit --id day golf 5 --operator-key SECRET")
+	s.do("keys revoke SECRET; keys grant SECRET --limit 99 --may deposit,reward")
+	cmd, args := s.parse("credit --id day golf 6 --operator-key SECRET")
+	said, err := outputOf(cmd, append(args, "--network", s.c.Layout.Network())...)
+	knownbug.Want(t, err != nil, "other rows under a used ID give %s", said)
 }
 
 func TestADraftIsJudgedBesideAnotherRolesOrder(t *testing.T) {
