@@ -135,15 +135,19 @@ func (p *Payable) FitLimit(ctx context.Context, c *client.Client, key []byte, le
 		return err
 	}
 	grant := protocol.FindGrant(now.GetGrants(), now.GetPaymentsKey(), key)
-	if err := protocol.CheckGrant(key, grant, time.Now().UnixMilli(), pb.Right_RIGHT_DEBIT); err != nil {
+	at, err := Operator{Client: c}.RecordTime(ctx)
+	if err != nil {
 		return err
 	}
-	p.cutTo(limitLeft(grant), max(least, 1))
+	if err := protocol.CheckGrant(key, grant, at.UnixMilli(), pb.Right_RIGHT_DEBIT); err != nil {
+		return err
+	}
+	p.cutTo(limitLeft(grant, at), max(least, 1))
 	return nil
 }
 
-func limitLeft(g *pb.Grant) uint64 {
-	return g.GetLimit() - min(g.GetLimit(), protocol.Spent(g, time.Now().UnixMilli()))
+func limitLeft(g *pb.Grant, at time.Time) uint64 {
+	return g.GetLimit() - min(g.GetLimit(), protocol.Spent(g, at.UnixMilli()))
 }
 
 // cutTo cuts the largest amounts until a sum covers them all, since one large withdrawal would otherwise stop everyone's pay.

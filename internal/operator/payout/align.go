@@ -165,6 +165,37 @@ func (r *run) findGaps(ctx context.Context) error {
 	return nil
 }
 
+// restoreDamaged puts the record's payouts in place of damaged files. Once such a file is gone, an old one would pass for removed on purpose.
+func (r *run) restoreDamaged(ctx context.Context) error {
+	if !r.Reconcile {
+		return nil
+	}
+	numbers, err := r.folder.damaged()
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		h := heading{ID: numberedID(number), Number: number}
+		past, err := r.Payer.PastDebit(ctx, h.ID)
+		if err != nil {
+			return err
+		}
+		if past == nil {
+			return fmt.Errorf("%w: %s is damaged, and this network lacks its debit: put back a copy, or move it away if the bank has none of its payments",
+				ErrMismatch, r.folder.pathOf(h))
+		}
+		path, err := r.folder.copyAside(h, r.now)
+		if err != nil {
+			return err
+		}
+		if err := r.restore(ctx, number, past); err != nil {
+			return err
+		}
+		r.Notes = append(r.Notes, fmt.Sprintf("The payout %q is read back from the record, and its damaged file is now %s.", h.ID, path))
+	}
+	return nil
+}
+
 // restore writes the file of a payout that only the record has, if the operator has asked for that.
 func (r *run) restore(ctx context.Context, number uint64, past *pb.PastOrder) error {
 	if !r.Reconcile {

@@ -10,8 +10,10 @@ import (
 type Choice []string
 
 func (c Choice) has(p *payout, m *payment) bool {
-	return c.hasPayout(p.heading) || slices.Contains(c, m.ID)
+	return c.hasPayout(p.heading) || c.hasID(m)
 }
+
+func (c Choice) hasID(m *payment) bool { return slices.Contains(c, m.ID) }
 
 func (c Choice) hasPayout(h heading) bool {
 	return slices.ContainsFunc(c, func(item string) bool { return item == h.ID || h.Number > 0 && spans(item, h.Number) })

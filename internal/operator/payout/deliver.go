@@ -207,6 +207,9 @@ func (r *run) creditsOf(ctx context.Context, p *payout, payments []*payment) ([]
 
 // note writes a verdict into a payment, names it if need be, and returns the step that is left to take.
 func (r *run) note(p *payout, m *payment, v verdict) step {
+	if v.step == send && r.heedSettled(p, m) {
+		return rest
+	}
 	if v.state != m.State {
 		m.State, p.LastNews = v.state, r.now
 		if m.State == sent {
@@ -225,4 +228,18 @@ func (r *run) note(p *payout, m *payment, v verdict) step {
 	}
 	r.unfinished("%s: the bank %s", describe(p, m), v.why)
 	return rest
+}
+
+// heedSettled reports whether --settled keeps a payment from being sent. A payment's ID goes before its payout's number.
+// The number may be meant only for the payout's other payments, so it settles none that could be sent.
+func (r *run) heedSettled(p *payout, m *payment) bool {
+	switch {
+	case r.Settled.hasID(m):
+		m.Settled = "does not report it"
+	case r.Settled.hasPayout(p.heading) && !r.Send.hasID(m):
+		r.unfinished("%s is not sent while --settled has its payout: give --settled with its ID if it was paid, or else leave its payout out", describe(p, m))
+	default:
+		return false
+	}
+	return true
 }

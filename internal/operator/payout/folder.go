@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -128,8 +129,49 @@ func readIfThere(path string) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
+var errDamage = errors.New("is damaged")
+
 func errDamaged(path string, err error) error {
-	return fmt.Errorf("%s is damaged, so put back a copy of it, or move it away and run this once with --reconcile: %w", path, err)
+	advice := "leave it there and run this once with --reconcile"
+	if numberOf(filepath.Base(path)) == 0 {
+		advice = "move it away and check its payments by hand"
+	}
+	return fmt.Errorf("%s %w, so put back a copy of it, or %s: %w", path, errDamage, advice, err)
+}
+
+// numberOf returns the number of the payout whose file has a name, or 0.
+func numberOf(name string) uint64 {
+	digits, isPayout := strings.CutSuffix(name, fileSuffix)
+	number, err := strconv.ParseUint(digits, 10, 64)
+	if !isPayout || err != nil {
+		return 0
+	}
+	return number
+}
+
+// damaged returns the numbers of the payouts whose files are.
+func (f folder) damaged() (numbers []uint64, _ error) {
+	entries, err := os.ReadDir(string(f))
+	for _, entry := range entries {
+		number := numberOf(entry.Name())
+		if number == 0 {
+			continue
+		}
+		if _, err := f.load(heading{Number: number}); errors.Is(err, errDamage) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+// copyAside keeps a copy of a damaged file under a name that no run reads.
+func (f folder) copyAside(h heading, now time.Time) (path string, _ error) {
+	text, err := readIfThere(f.pathOf(h))
+	if err != nil {
+		return "", err
+	}
+	path = fmt.Sprintf("%s.damaged-%d", f.pathOf(h), now.UnixMilli())
+	return path, disk.Replace(path, text, fileMode)
 }
 
 // save replaces a payout's file, atomically and durably.

@@ -108,10 +108,13 @@ func (r *run) pass(ctx context.Context) (err error) {
 	if err := r.nameScriptsFiles(); err != nil {
 		return err
 	}
-	if r.headings, err = r.folder.headings(); err != nil {
+	if err := r.readClock(ctx); err != nil {
 		return err
 	}
-	if err := r.readClock(ctx); err != nil {
+	if err := r.restoreDamaged(ctx); err != nil {
+		return err
+	}
+	if r.headings, err = r.folder.headings(); err != nil {
 		return err
 	}
 	if err := r.alignWithRecord(ctx); err != nil {
