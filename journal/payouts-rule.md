@@ -56,4 +56,9 @@ With one keeper, on a machine with over ten times as much work as cores, 100,000
 - If the bank forgets an ID within the watch, and the folder has no word of it either, the payment is sent again.
 - If a refounding has lost a debit and the folder has lost it too, only the bank's books show it.
 - What version 7's `--reconcile` only took to be sent is found by its file's two equal times, and named. A return in that payout since then hides the guess.
-- The lock on the bank's calls is in the folder, so it is lost with it.
+- The lock on the bank's calls is in the folder, so it is lost with it. So is the operator's `--settled`.
+- A return that the bank forgets before the next run is never seen.
+- An old file that is lost looks like one that was removed on purpose.
+- `--send` and `--settled` hold in every run that is given them.
+
+`deploy/payout_known_test.go` has all but the first, which needs a bank that breaks its word.

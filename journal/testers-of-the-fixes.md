@@ -72,3 +72,22 @@ These are the fixes of bugs 134 to 136.
 - By reading, a deposit key that is given `debit` still shares its IDs with other deposit keys, whose thief could then hold up payouts.
 - Under a joint key and with no payer, `draft send` of a grant advises a needless rekey.
 - Not played: recoveries, owners' addresses, and a payout by version 7 to a public address that has just been replaced.
+
+## Payouts, at a81b1492
+
+Each find showed in 2 runs of 2 on one keeper, and not in its control.
+
+| find | outcome |
+| --- | --- |
+| A payment was sent though `--settled` had its ID, with no fault. | [fixed](bugs/129-a-payout-paid-twice-or-never.md#what-a-tester-of-the-fix-found) |
+| The advice on a damaged file lost an old unsent payment. | fixed |
+| A clock that ran ahead had every row left out, with exit 0. | fixed |
+| A return just before the bank forgot its ID was never credited. | open |
+| `--send 1-30` in a timer paid twice, and `--settled 1-30` never. | open |
+| Two calls sent one payment after the folder was replaced. | open |
+
+**What held,** in one run each. A clock that was 40 days ahead or behind lost no return. A lone relay before four keepers replayed their times, or asked one for all: the run sent nothing, and exited with 3. With two keepers hidden it went on. With a debit's epoch deleted, new pay and a return went through, and the payout was named. A return to an adopted machine counted once through three lost folders and a new key. A daemon that a killed run had left stopped the pay with exit 4, until it ended.
+
+**The changed tests** are as strict as before. Two now need the operator's word where version 7 guessed, and still end by checking all the books. The test of a plain debit is stricter. `alerts_test.go` takes the unit's metric from the unit's file, and another test runs that line.
+
+**Leads,** by reading. A run by hand that omits the timer's shorter `--watch` can send again after a lost folder. A plan with a withheld address, whose run is killed just after the debit, is taken for another folder's until `--reconcile`. Money at addresses that the key cannot read counts as no problem. Root's links were not played again.

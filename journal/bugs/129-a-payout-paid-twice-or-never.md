@@ -19,3 +19,13 @@
 `TestTheRuleHoldsInEveryStateOfRecordBankAndFolder` checks 15,360 cases of the rule. `TestNoPaymentGoesTwiceOrIsLostUnsaidWhateverGoesWrong` plays the command against mixed faults; `-payout-seeds` sets how often.
 
 We found two more by reading, and closed them. A plan was debited beside another folder's payout of the same number if the keys had different roles. And a file that was missing before the newest went unnoticed. `TestAnotherFoldersPayoutIsFoundUnderAPlansNumberOrInAGap` has both.
+
+## What a tester of the fix found
+
+The tester was a model. The tests are in `deploy/payout_answers_test.go`.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| `--settled ID --send 1` sent the settled payment again. So did `--settled ID` for one that the bank had not taken, and that was paid by hand. | `--settled` was read only for a payment that was not to be sent. | Its ID settles it, and its payout's number holds it back. | `TestAPaymentThatIsSettledIsNotSent` |
+| An old damaged file was moved away, as the error said, and `--reconcile` dropped its unsent payment. | It passed for removed on purpose. | The file stays, and `--reconcile` replaces it. That run now reads every file whole. | `TestReconcilingReadsBackADamagedFileOfAnyAge` |
+| With a clock that was two days ahead, every row was left out, and the run exited with 0. | The key's limit went by the machine's clock. | It goes by the record's, for one more round of calls. | `TestWhatIsLeftOfTheLimitGoesByTheRecordsClock` |
