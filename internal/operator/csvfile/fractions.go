@@ -29,13 +29,11 @@ func areAlike(cells []string, mark string) bool {
 	})
 }
 
-// readWeights gives each row the weight in its cell. 1.234 is a decimal if all are like it: only proportions count, and a repeat must find
-// the same weights with or without a control total. Otherwise that total says how it is meant, or else other cells that use its mark.
+// readWeights gives each row the weight in its cell. If there is a control total, it says how 1.234 is meant.
+// Without one that is a decimal if other cells use its mark so, or if all are like it, since only proportions count.
 func readWeights(rows []MarketRow, cells []string, totals Totals) error {
 	if total, given := totals[TotalFlag]; given {
-		if err := readWeightsByTotal(rows, cells, total); err != nil || !areAlike(cells, ".") && !areAlike(cells, ",") {
-			return err
-		}
+		return readWeightsByTotal(rows, cells, total)
 	}
 	isDecimalMark := func(mark string) bool {
 		shows := func(cell string) bool {

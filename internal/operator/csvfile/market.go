@@ -71,6 +71,12 @@ func ReadMarketFile(path string, withBalances bool, totals Totals) (rows []Marke
 		if err := readWeights(rows, cells, totals); err != nil {
 			return err
 		}
+		// A repeat of go-live knows its file by the weights, so their scale must not depend on a total that it may leave out.
+		if withBalances && (areAlike(cells, ".") || areAlike(cells, ",")) {
+			if err := readWeights(rows, cells, nil); err != nil {
+				return err
+			}
+		}
 		return checkMarketSums(rows, control)
 	})
 	return rows, ignored, err

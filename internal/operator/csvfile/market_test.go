@@ -96,7 +96,7 @@ func TestAMarketsTableIsHeldToTheRulesOfOtherFunds(t *testing.T) {
 		{"name,score\na,12.375\nb,3\n", nil, "give --total"},
 		{"name,score\na,12.375\nb,3\n", Totals{TotalFlag: "15.375"}, "[12.375:0 3:0]"},
 		{"name,score\na,12.375\nb,3\n", Totals{TotalFlag: "12378"}, "[12375:0 3:0]"},
-		{"name,score\na,\"2,500\"\nb,\"12,000\"\n", Totals{TotalFlag: "14600"}, "adds up to 14.5 or 14500"},
+		{"name,score\na,\"2,500\"\nb,\"12,000\"\n", Totals{TotalFlag: "14500"}, "[2500:0 12000:0]"},
 	} {
 		if got := readMarket(t, c.text, c.totals); !strings.Contains(got, c.want) {
 			t.Errorf("%q with %v gives %s, want %s", c.text, c.totals, got, c.want)
@@ -116,9 +116,9 @@ func TestAnAmountHasNoRivalAndIsPushedByNoDecimalComma(t *testing.T) {
 
 // The weights go into the hash by which a repeat of go-live knows its file.
 func TestATotalChangesNoScaleOfScoresThatNeedNone(t *testing.T) {
-	const text = "name,score\na,\"2,500\"\nb,\"12,000\"\nc,0\n"
+	const text = "name,score,balance\na,\"2,500\",7\nb,\"12,000\",8\nc,0,9\n"
 	for _, totals := range []Totals{nil, {TotalFlag: "14500"}, {TotalFlag: "14.5"}} {
-		if got := readMarket(t, text, totals); got != "[2.5:0 12:0 0:0]" {
+		if got := readMarket(t, text, totals); got != "[2.5:7 12:8 0:9]" {
 			t.Errorf("with %v the file gives %s", totals, got)
 		}
 	}
