@@ -58,7 +58,7 @@ These are the fixes of bugs 134 to 136.
 | --- | --- |
 | The true `--total 11.00` confirmed a file whose score `2,25` had made a balance 25. | Fixed: a total's zeros count, and one of scores vouches for no balance (`TestAMarketsTableIsHeldToTheRulesOfOtherFunds`). |
 | A debit that had withheld an address published it when it was redone from its receipt, after a refounding. | fixed (`TestADebitThatIsRedoneFromItsReceiptPublishesNoAddress`) |
-| `--total` changed the scale of scores such as `3,100`. A repeat without it said that nothing of the file was loaded. | Fixed (`TestATotalChangesNoScaleOfScoresThatNeedNone`). That replaces a test's row which wanted the larger scale. |
+| `--total` changed the scale of scores such as `3,100`. A repeat without it said that nothing of the file was loaded. | Fixed (`TestATotalChangesNoScaleOfScoresThatNeedNone`). |
 | "After a disaster" made the old spare the new network's. | The step now has `--with`. |
 | A key that was revoked and granted a further right was credited twice under one ID. So was the successor of a key that had kept its role, which version 7 refused. | open |
 
