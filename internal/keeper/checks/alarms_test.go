@@ -1,6 +1,7 @@
 package checks
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -132,6 +134,58 @@ func TestATrueAccusationInAnUnbondedSampleSparesAFakeNoBond(t *testing.T) {
 			if finding := w.Open().Finding(claim); finding == nil || !vote.Spot().Has(int(finding.GetSample())) {
 				t.Errorf("after keeper %d accused sample %d, the finding is {%v}", liar, sample, finding)
 			}
+		}
+	}
+}
+
+// trickle has a keeper accuse one unbonded sample after another, each before the last is overdue.
+func (w *world) trickle(liar uint64, claim uint32) {
+	for i, sample := range slices.Collect(vote.Spot().Union(vote.SpotOf(w.Open().Summary())).Complement().Each()) {
+		w.at(w.now+time.Duration(i)*takeover*3/4, func() { w.accuse(liar, claim, sample) })
+	}
+}
+
+func TestAnAccuserWhoseOwnWordIsAwaitedHoldsNoFakeOpen(t *testing.T) {
+	testmode.Full(t)
+	for liar := uint64(1); liar <= 6; liar++ {
+		w, claim := withNoVotes(t, vote.Only(0).Union(vote.Only(64))) // so one sound keeper accuses, and needs a second
+		if vote.Stripe(claim, int(liar-1), len(w.keepers)).Has(64) {
+			continue
+		}
+		w.keepers[liar-1].hung = true
+		for w.step(); w.Open().Cover(claim, liar).Awaited.Empty(); {
+			w.step()
+		}
+		w.trickle(liar, claim)
+		w.wantFinalBy(w.now + 3*takeover)
+	}
+}
+
+func TestAnAccuserAndAKeeperWithNoResultGiveUpNoClaimThatOthersCanDecide(t *testing.T) {
+	testmode.Full(t)
+	const liar = 1
+	for unable := 1; unable < 6; unable++ {
+		w, claim := withNoVotes(t, vote.Samples{})
+		for _, k := range w.keepers {
+			k.hung = true // a backlog keeps them from the claim until it is overdue
+		}
+		for w.step(); !w.Open().Cover(claim, liar).Overdue; {
+			w.step()
+		}
+		for _, k := range w.keepers[liar:] {
+			k.hung = false
+		}
+		w.keepers[unable].classes[0].epoch.checker = vote.CheckerOf(unloadable{why: errors.New("no memory")}, w.Operator.Network, w.Open().Summary())
+		ruling := &pb.Ruling{Epoch: w.Open().Number(), Claim: claim, Keeper: liar, Clean: vote.Samples{}.Append(nil), GivesUp: true}
+		w.batch = append(w.batch, &pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}})
+		w.trickle(liar, claim)
+		for end := w.now + puzzle.Samples*takeover; w.Settled == nil && w.now < end; {
+			w.step()
+		}
+		if w.Settled == nil {
+			t.Errorf("keeper %d has no result: the epoch is still open, with %+v", unable+1, w.Open().Cover(claim, liar))
+		} else if got := w.Hosts[0].In(w.Settled).GetClaim().GetResolution().GetOutcome(); got != upheld {
+			t.Errorf("keeper %d has no result: the claim is %v", unable+1, got)
 		}
 	}
 }

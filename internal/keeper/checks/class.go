@@ -115,6 +115,8 @@ type claim struct {
 	// due is what it needs of keepers apart from its disputes, and awaited what those need of this one.
 	// Each has its own time, or every accusation would start the stand-ins' wait again.
 	due, awaited demand
+	// oldest holds those awaited samples that have been so since the time in awaited.
+	oldest vote.Samples
 	// running holds the samples whose ruling is under way.
 	running vote.Samples
 	// reach holds the samples that its second committee is expected to cover, as foreseen when the class had reachAt votes.
@@ -134,17 +136,27 @@ type claim struct {
 	ahead *ahead
 }
 
-// demand is some samples that a claim needs, and the time at which one was last added.
+// demand is some samples that a claim needs, and the time from which stand-ins wait.
 type demand struct {
 	samples vote.Samples
 	since   time.Duration
 }
 
+// set starts the wait again if a sample is added.
 func (d *demand) set(samples vote.Samples, now time.Duration) {
 	if !samples.Without(d.samples).Empty() {
 		d.since = now
 	}
 	d.samples = samples
+}
+
+// await starts the wait again only once the oldest disputes are dealt with. Otherwise a trickle of
+// accusations would leave them all to the keeper that ranks first, which may be the accuser, or have no result.
+func (c *claim) await(samples vote.Samples, now time.Duration) {
+	c.awaited.samples, c.oldest = samples, c.oldest.Within(samples)
+	if c.oldest.Empty() && !samples.Empty() {
+		c.oldest, c.awaited.since = samples, now
+	}
 }
 
 // next is Planner.Next for one class. Surveys go on while the crew has no room, so that a free worker seldom waits for one.

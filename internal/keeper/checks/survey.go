@@ -156,7 +156,7 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	e, c := p.epoch, &p.epoch.claims[index]
 	e.note(c, cover, now.Now)
 	isKnown := e.part.Known(index)
-	c.awaited.set(cover.Awaited, now.Now)
+	c.await(cover.Awaited, now.Now)
 	needs := c.awaited // nothing else is worth running until a dispute is settled
 	if cover.Disputed.Empty() {
 		c.due.set(e.dueOf(c, cover, isKnown), now.Now)
