@@ -91,3 +91,23 @@ Each find showed in 2 runs of 2 on one keeper, and not in its control.
 **The changed tests** are as strict as before. Two now need the operator's word where version 7 guessed, and still end by checking all the books. The test of a plain debit is stricter. `alerts_test.go` takes the unit's metric from the unit's file, and another test runs that line.
 
 **Leads,** by reading. A run by hand that omits the timer's shorter `--watch` can send again after a lost folder. A plan with a withheld address, whose run is killed just after the debit, is taken for another folder's until `--reconcile`. Money at addresses that the key cannot read counts as no problem. Root's links were not played again.
+
+## The fixes in the checking of claims, at 90f71daa
+
+One keeper of six was a faulty build. The two cases of [the accusations](bugs/accusations-held-a-claim-open.md) passed, and so did their controls. Bug 138's own case needs quiet cores, and was not played.
+
+| find | outcome |
+| --- | --- |
+| A trickle of accusations kept a true one from being seconded, and held the epoch open, in 2 runs of 2. | [fixed](bugs/accusations-held-a-claim-open.md#the-same-trickle-during-a-dispute) |
+| In simulation only, that trickle and one keeper with no result got a true claim abandoned. | fixed by the same change |
+| With disputes that overlap, true claims took 51 s or more, against 16 s. After that change they took 25 and 30 s. Each is one run. | open |
+
+**What held.** Networks of two, three and six keepers had runners and a checker each, and some keepers and checkers were of 89479f2f. True claims were paid, fakes burnt, padded claims unpaid, and no checker was dismissed. A faulty keeper and its faulty replacement did pass fakes together, as [the table of trust](../docs/security.md) says.
+
+**Changed tests.** `TestFalseAlarmsShieldNoClaimFromSecretSamples` only gained a helper, and is as strict. CI no longer runs the race detector, the simulation's planted bugs or the faulty builds: they are in `.ci/large`, which someone must start. By reading, no other check was lost, and no stage can fail unseen.
+
+**Leads,** all by reading.
+
+- Time in a dispute now counts towards an owner's turn. So a liar may get stand-ins, with fewer secret samples, to rule before the owner.
+- A stand-in that worked ahead for a keeper that was down keeps its runner's outputs, though that keeper is up again.
+- A removed keeper's `gives_up` still counts.

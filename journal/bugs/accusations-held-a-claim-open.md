@@ -10,6 +10,18 @@
 
 **Fix.** What a claim needs apart from its disputes keeps its own time. Test: `TestASteadyTrickleOfFalseAlarmsHoldsNoClaimOpen`, which fails without it.
 
+## The same trickle, during a dispute
+
+**Found by** a tester of that fix, also a model.
+
+**How it showed.** A sound keeper accused a fake. Where the liar ranked first to second that, it accused another sample every 0.6 s instead. Four fakes of 24 were still open after 35 s, with 14 s of windows. In the planner's simulation, a liar and one keeper with no result got an overdue true claim abandoned in the same way.
+
+**Cause.** A claim's disputes shared one time, and each new one set it anew.
+
+**Fix.** That time stays until the oldest disputes are dealt with (`claim.await`). It costs a few more runs of a new dispute while an old one is overdue. Tests: `TestAnAccuserWhoseOwnWordIsAwaitedHoldsNoFakeOpen` and `TestAnAccuserAndAKeeperWithNoResultGiveUpNoClaimThatOthersCanDecide`, which both fail without it.
+
+**Left open.** A liar that always has a dispute open delays a claim by up to 128 disputes. Only new rules can limit its accusations.
+
 ## A true accusation in an unbonded sample
 
 **How it showed.** The keeper accused sample 5 of each claim with no work behind it. Those claims were rejected, and kept their bonds.
