@@ -1,17 +1,21 @@
 package keeper_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -39,11 +43,9 @@ func TestTwoKeepersBulletinsOfAnotherEntryHaltAKeeperForGood(t *testing.T) {
 	expectHaltForGood(t, c, 1, "another entry 8")
 }
 
+// forkBehindASnapshot leaves keeper 1 of three down, with a disk of another history.
 // The others have compacted past the fork, so only their archive shows it.
-func TestASnapshotOfAnotherHistoryHaltsAKeeperForGood(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+func forkBehindASnapshot(t *testing.T, c *keepertest.Cluster) {
 	ids, copies := []uint64{1, 2, 3}, map[uint64]*memdisk.Disk{}
 	restart := func(between func(id uint64)) {
 		for _, id := range ids {
@@ -64,8 +66,70 @@ func TestASnapshotOfAnotherHistoryHaltsAKeeperForGood(t *testing.T) {
 	playArchived(t, c, 3, ids...)
 	c.Stop(1)
 	c.SetDisk(1, forked)
+}
+
+func TestASnapshotOfAnotherHistoryHaltsAKeeperForGood(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	forkBehindASnapshot(t, c)
 	c.Start(1)
 	expectHaltForGood(t, c, 1, "lacks this keeper's entry")
+}
+
+// slowReplay applies no entry until a snapshot has been prepared.
+type slowReplay struct {
+	consensus.Machine
+	prepared chan struct{}
+	once     sync.Once
+	verdict  error
+}
+
+func (m *slowReplay) Apply(e consensus.Entry) error {
+	<-m.prepared
+	return m.Machine.Apply(e)
+}
+
+func (m *slowReplay) Prepare(ctx context.Context, from uint64, snapshot []byte) error {
+	err := m.Machine.Prepare(ctx, from, snapshot)
+	if err == nil || errors.Is(err, engine.ErrForked) {
+		m.finish(err)
+	}
+	return err
+}
+
+func (m *slowReplay) finish(verdict error) {
+	m.once.Do(func() {
+		m.verdict = verdict
+		close(m.prepared)
+	})
+}
+
+func TestKnownIssueAKeeperThatIsReplayingMissesAForkBehindASnapshot(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	var slow *slowReplay
+	c := keepertest.New(t, keepertest.Options{Keepers: 3, Configure: func(_ uint64, config *keeper.Config) {
+		if slow != nil {
+			config.NewReplica = func(inner consensus.Config) (keeper.Replica, error) {
+				slow.Machine, inner.Machine = inner.Machine, slow
+				return keeper.NewReplica(inner)
+			}
+		}
+	}})
+	forkBehindASnapshot(t, c)
+	slow = &slowReplay{prepared: make(chan struct{})}
+	defer slow.finish(nil)
+	c.Start(1)
+	c.Until("keeper 1 has judged a snapshot", func() bool {
+		select {
+		case <-slow.prepared:
+			return true
+		default:
+			return false
+		}
+	})
+	knownbug.Want(t, errors.Is(slow.verdict, engine.ErrForked), "keeper 1 accepted the other history's snapshot")
 }
 
 func floorOf(t *testing.T, c *keepertest.Cluster, id uint64) string {

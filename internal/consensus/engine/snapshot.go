@@ -92,8 +92,7 @@ func (n *Node) findSeals(hash voting.Digest, given ...Seal) (seals []Seal) {
 		if s.Keeper != n.cfg.ID && n.floor.hasRetired(s.Keeper) { // guard: seal-is-not-retired
 			continue
 		}
-		// A newcomer has no floor, and cannot tell a keeper that is leaving from one that has left. But only one leaves at a time.
-		if len(seals) == 1 && !n.floor.isSet() && !n.isNamed(seals[0].Keeper) && !n.isNamed(s.Keeper) { // guard: one-seal-is-named
+		if !n.floor.Has(n.cfg.ID) && !n.isNamed(s.Keeper) && !n.mayNeedLeaversSeal(seals) { // guard: one-seal-is-named
 			continue
 		}
 		isNew := len(seals) == 0 || len(seals) == 1 && seals[0].Keeper != s.Keeper
@@ -102,6 +101,13 @@ func (n *Node) findSeals(hash voting.Digest, given ...Seal) (seals []Seal) {
 		}
 	}
 	return seals
+}
+
+// mayNeedLeaversSeal is for a newcomer, which has no floor that tells a keeper that is leaving from one that has left.
+// Only one leaves at a time, and in a roster of four or more, any quorum has two others.
+func (n *Node) mayNeedLeaversSeal(found []Seal) bool {
+	isUnnamed := func(s Seal) bool { return !n.isNamed(s.Keeper) }
+	return len(n.cfg.Members) < 4 && !slices.ContainsFunc(found, isUnnamed)
 }
 
 // Compact replaces the entries up to index with the Machine's state after

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 // moment returns images of all keepers.
@@ -135,14 +136,17 @@ func (c *cluster) forgeSnapshots(sealers ...uint64) (forged *int) {
 	return forged
 }
 
-// Keepers 3 and 4 are replaced, and run on.
+// Keepers 3 and 4 are replaced, and run on. Keeper 7 is a newcomer.
 func TestARetiredKeySealsNoSnapshot(t *testing.T) {
-	for victim, sealers := range map[uint64][]uint64{2: {1, 4}, 7: {3, 4}} {
-		c := running(t, 4)
+	for _, try := range []struct {
+		victim  uint64
+		sealers []uint64
+	}{{2, []uint64{1, 4}}, {7, []uint64{3, 4}}, {7, []uint64{1, 4}}} {
+		c, victim := running(t, 4), try.victim
 		c.changeTo(1, 2, c.join(), c.join())
 		c.propose(1, "x")
 		c.compact(0)
-		forged := c.forgeSnapshots(sealers...)
+		forged := c.forgeSnapshots(try.sealers...)
 		if victim == 2 {
 			c.wipe(victim)
 		} else {
@@ -156,32 +160,71 @@ func TestARetiredKeySealsNoSnapshot(t *testing.T) {
 	}
 }
 
-// The pair's snapshot has its second seal from a keeper that has since left, and that the old disk never knew.
-func TestAPairBearsAnOldDiskAfterAThirdKeeperHasLeft(t *testing.T) {
-	for _, isWhole := range []bool{false, true} {
-		c := running(t, 2)
-		then := c.moment()
-		c.growTo(3)
-		c.stop(2)
-		c.run(2 * second)
-		c.commit(1)
-		c.compact(0)
-		c.start(2)
-		c.settle()
-		if !isWhole {
-			c.lose(withoutSeal)
-		}
-		c.changeTo(1, 2)
-		c.run(second)
-		c.stop(3)
-		c.start(1)
-		if isWhole {
-			c.putBackMachine(2, then)
-		} else {
-			c.putBackDisk(2, then)
-		}
-		c.expectSurvival()
+// pairWithLeaversSeal returns a pair whose snapshot has its second seal from a keeper that has since left,
+// and a moment before that one joined. Keeper 1 has stored keeper 2's seal in its place only if it renews.
+func pairWithLeaversSeal(t *testing.T, renews bool) (*cluster, map[uint64]image) {
+	c := running(t, 2)
+	then := c.moment()
+	c.growTo(3)
+	c.stop(2)
+	c.run(2 * second)
+	c.commit(1)
+	c.compact(0)
+	c.start(2)
+	c.settle()
+	if !renews {
+		c.lose(withoutSeal)
 	}
+	c.changeTo(1, 2)
+	c.run(second)
+	c.stop(3)
+	c.start(1)
+	return c, then
+}
+
+func TestAPairBearsAnOldDiskAfterAThirdKeeperHasLeft(t *testing.T) {
+	c, then := pairWithLeaversSeal(t, false)
+	c.putBackDisk(2, then)
+	c.expectSurvival()
+
+	c, then = pairWithLeaversSeal(t, true)
+	c.putBackMachine(2, then)
+	c.expectSurvival()
+}
+
+func TestKnownIssueAPairStallsOnAnOldMachineAndALeaversSeal(t *testing.T) {
+	c, then := pairWithLeaversSeal(t, false)
+	c.putBackMachine(2, then)
+	c.lose(nil)
+	c.run(30 * second)
+	knownbug.Want(t, c.has(2, "x"), "keeper 2 is not filled: %s", c.status(2).Waiting)
+	c.at(2).keys = c.at(1).keys.Clone() // the remedy is the other's floor
+	c.start(2)
+	c.expectSurvival()
+}
+
+// Keeper 2 has been replaced, so keeper 1 is the only faulty one of six. The two go back to when they were a pair.
+func TestKnownIssueALiarAndARetiredKeyFillANewcomerAsAFormerPair(t *testing.T) {
+	c := running(t, 2)
+	c.join()
+	c.commit(1)
+	c.lose(withoutSeal) // so keeper 1 stores the seal of keeper 3
+	c.compact(0)
+	then := c.moment()
+	c.changeTo(c.ids...)
+	c.growTo(6)
+	c.changeTo(1, 3, 4, 5, 6, c.join())
+	c.setting.OldDisks = 2 // which a pair does not bear
+	const newcomer = 8
+	c.partition([]uint64{1, 2, newcomer})
+	c.putBackMachine(1, then)
+	c.putBackMachine(2, then)
+	c.order(consensus.Members{Voters: c.lastOrder().Voters, Joining: []uint64{newcomer}})
+	c.ids = append(c.ids, c.addKeeper(newcomer, memdisk.New()).id)
+	c.commit(1)
+	c.propose(1, "false")
+	c.world.run(5 * second)
+	knownbug.Want(t, !c.has(newcomer, "false"), "the newcomer has taken the pair's own record")
 }
 
 // withoutSeal takes the seal out of keeper 2's beats, as if it had yet to make the snapshot.
