@@ -18,4 +18,4 @@
 
 **Cost.** The key folder must be writable, and is written at each change of keepers. A keeper below its floor fetches the links twice. One that takes a snapshot reads its last open epoch again, up to its last entry. A disk below its floor cannot be vouched for.
 
-**Left.** A network that still runs Raft has no floor (`TestKnownIssueTwoOldDisksOfAPairRunOnRaft`). The comparison with a snapshot uses the last entry that is applied, so a keeper that is still replaying its log can miss a fork after that entry.
+**Left.** A network that still runs Raft has no floor (`TestKnownIssueTwoOldDisksOfAPairRunOnRaft`). The comparison with a snapshot uses the last entry that is applied, so a keeper that is still replaying its log can miss a fork after that entry. [A tester of the fix](../testers-of-the-fixes.md#the-floor) gave that and two other limits their tests.
