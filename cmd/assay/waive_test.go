@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // waiveNothing overrides the standing waiver that these tests run under.
@@ -95,4 +96,21 @@ func TestKnownIssueACopyOfTheLastSecondsLacksAHostsOrder(t *testing.T) {
 	shopOn(t, c, nil).do("host withdraw 5")
 	said, err := foundFromSnapshot(t, snapshot, taken, waiveNothing, "--confirmed", "last-deposit")
 	knownbug.Want(t, err != nil, "a copy that lacks a confirmed withdrawal founds a network: %s", strings.SplitN(said, "\n", 2)[0])
+}
+
+func TestKnownIssueAProgramsOwnDebitNeedsNoSafeguard(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	expectOn(t, c, creditCommand(), 0, "", "--id", "reward", "--earnings", "--force", "host-0", "9")
+	order := &pb.Order{Id: "paid", Epoch: 1, Earnings: true, Transfers: []*pb.Transfer{{Host: c.Hosts[0].Public(), Debit: 9}}}
+	_, err := c.Client.PostOrder(t.Context(), &pb.PostOrderRequest{Order: c.Operator.Order(order)})
+	knownbug.Want(t, err != nil, "the keepers confirm a payout with no backup, no delay and no waiver")
+}
+
+func TestKnownIssueAnUnmarkedDebitPaysEarningsWithNoDelay(t *testing.T) {
+	t.Parallel()
+	c, _ := withListedBackup(t)
+	expectOn(t, c, creditCommand(), 0, "", "--id", "reward", "--earnings", "--force", "host-0", "9")
+	_, err := outputOf(debitCommand(), waiveNothing, "--network", c.Layout.Network(), "--id", "paid", "--receipt", filepath.Join(t.TempDir(), "paid"), "host-0", "9")
+	knownbug.Want(t, err != nil, "a payout by hand takes earnings with no delay and no waiver, if it lacks --earnings")
 }

@@ -2,12 +2,18 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"kestrelgrid.example/assay/internal/operator/csvfile"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
+
+var errRowsUnknown = errors.New("is an earlier network's order that left rows out, so its receipt cannot be compared with it; " +
+	"every copy of this backup has that order, so leave out the receipts from before the last refounding")
 
 // PastOrders tells whether some books have what the operator knows to have succeeded. It fails on doubt.
 type PastOrders struct {
@@ -56,7 +62,7 @@ func (done PastOrders) ofPart(id string, before int) (orders []*pb.PastOrder) {
 // HasDebit reports whether enough parts of a debit were carried out to have taken all the rows of its receipt.
 func (done PastOrders) HasDebit(paid Receipt) (bool, error) {
 	for before, left := 0, paid.Rows; len(left) > 0; before += protocol.MaxTransfers {
-		count, found, err := done.takenByPart(paid.ID, before, left)
+		count, found, err := done.takenByPart(paid, before, left)
 		if !found {
 			return false, err
 		}
@@ -66,24 +72,26 @@ func (done PastOrders) HasDebit(paid Receipt) (bool, error) {
 }
 
 // takenByPart looks for the part that took the first of some rows, and counts those.
-func (done PastOrders) takenByPart(id string, before int, rows []csvfile.Amount) (count int, found bool, _ error) {
-	for _, past := range done.ofPart(id, before) {
+func (done PastOrders) takenByPart(paid Receipt, before int, rows []csvfile.Amount) (count int, found bool, doubt error) {
+	given := paid.Given[min(before, len(paid.Given)):min(before+protocol.MaxTransfers, len(paid.Given))]
+	for _, past := range done.ofPart(paid.ID, before) {
 		if !couldDebit(past) {
 			continue
 		}
-		taken, fits, err := done.takenBy(past, rows)
-		if err != nil {
-			return 0, false, err
-		}
+		taken, fits, err := done.takenBy(past, given, rows)
+		doubt = cmp.Or(doubt, err)
 		if fits {
 			count, found = max(count, taken), true
 		}
 	}
-	return count, found, nil
+	if !found {
+		return 0, false, doubt
+	}
+	return count, true, nil
 }
 
-// takenBy reports whether the rows that an order took are the first of the given ones, and counts them.
-func (done PastOrders) takenBy(past *pb.PastOrder, rows []csvfile.Amount) (count int, fits bool, _ error) {
+// takenBy reports whether the rows that an order took are the first of a receipt's, and counts them.
+func (done PastOrders) takenBy(past *pb.PastOrder, given, rows []csvfile.Amount) (count int, fits bool, _ error) {
 	count = min(len(rows), protocol.MaxTransfers-len(past.GetShort()))
 	// An order with no role binds every key, so no later debit can have had its ID.
 	if past.GetRole() == protocol.NoRole {
@@ -92,18 +100,30 @@ func (done PastOrders) takenBy(past *pb.PastOrder, rows []csvfile.Amount) (count
 	if len(past.GetShort()) == 0 && bytes.Equal(past.GetAmountsHash(), debitsHash(rows[:count])) {
 		return count, true, nil
 	}
-	order, err := done.rowsOf(past)
-	if order == nil {
+	transfers, err := done.transfersOf(past, given)
+	if len(transfers) == 0 {
 		return 0, false, err
 	}
 	var taken []*pb.Transfer
-	for i, t := range order.GetTransfers() {
+	for i, t := range transfers {
 		if _, short := slices.BinarySearch(past.GetShort(), uint32(i)); !short {
 			taken = append(taken, t)
 		}
 	}
 	count = len(taken)
 	return count, count <= len(rows) && bytes.Equal(protocol.AmountsHash(&pb.Order{Transfers: taken}), debitsHash(rows[:count])), nil
+}
+
+// transfersOf reads an order's epoch only if its rows are not the given ones.
+func (done PastOrders) transfersOf(past *pb.PastOrder, given []csvfile.Amount) ([]*pb.Transfer, error) {
+	if bytes.Equal(past.GetAmountsHash(), debitsHash(given)) {
+		return transfersOf(given, Debit), nil
+	}
+	order, err := done.rowsOf(past)
+	if order == nil && err == nil && len(past.GetShort()) > 0 {
+		return nil, fmt.Errorf("%q %w", past.GetId(), errRowsUnknown)
+	}
+	return order.GetTransfers(), err
 }
 
 func debitsHash(rows []csvfile.Amount) []byte {

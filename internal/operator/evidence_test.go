@@ -1,9 +1,11 @@
 package operator
 
 import (
+	"errors"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/operator/csvfile"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -29,12 +31,11 @@ func TestARolesDebitPassesForAReceiptOnlyIfItTookThoseRows(t *testing.T) {
 		isLogged    bool
 		has         bool
 	}{
-		"the same rows":              {rows, rows, nil, false, true},
-		"other rows":                 {rows[:1], rows[1:], nil, true, false},
-		"only the first rows":        {rows[:2], rows, nil, true, false},
-		"those, and a short one":     {rows, rows[1:], []uint32{0}, true, true},
-		"those, but one was short":   {rows, rows, []uint32{0}, true, false},
-		"short rows of unknown size": {rows, rows[1:], []uint32{0}, false, false},
+		"the same rows":            {rows, rows, nil, false, true},
+		"other rows":               {rows[:1], rows[1:], nil, true, false},
+		"only the first rows":      {rows[:2], rows, nil, true, false},
+		"those, and a short one":   {rows, rows[1:], []uint32{0}, true, true},
+		"those, but one was short": {rows, rows, []uint32{0}, true, false},
 	} {
 		order := &pb.Order{Transfers: transfersOf(c.given, Debit)}
 		past := &pb.PastOrder{Id: "pay", Role: "fees", Short: c.short, AmountsHash: protocol.AmountsHash(order)}
@@ -43,6 +44,27 @@ func TestARolesDebitPassesForAReceiptOnlyIfItTookThoseRows(t *testing.T) {
 			done.rowsOf = func(*pb.PastOrder) (*pb.Order, error) { return order, nil }
 		}
 		if has, err := done.HasDebit(Receipt{ID: "pay", Rows: c.paid}); has != c.has || err != nil {
+			t.Errorf("with %s, it has the debit: %v (%v)", name, has, err)
+		}
+	}
+}
+
+func TestAnEarlierNetworksDebitThatLeftRowsOutIsComparedByAllItsRows(t *testing.T) {
+	const part = protocol.MaxTransfers
+	rows := rowsOf(part + 3)
+	done := booksWith(&pb.PastOrder{Id: "pay", Role: "debit", Short: []uint32{0}, AmountsHash: debitsHash(rows[:part])},
+		&pb.PastOrder{Id: csvfile.PartID("pay", part), Role: "debit", Short: []uint32{2}, AmountsHash: debitsHash(rows[part:])})
+	for name, c := range map[string]struct {
+		paid, given []csvfile.Amount
+		has         bool
+		err         error
+	}{
+		"the rows that it took": {rows[1 : part+2], rows, true, nil},
+		"a row that was short":  {rows[:part+2], rows, false, nil},
+		"another debit's rows":  {rows[1 : part+2], rows[1:], false, errRowsUnknown},
+		"a receipt alone":       {rows[1 : part+2], nil, false, errRowsUnknown},
+	} {
+		if has, err := done.HasDebit(Receipt{ID: "pay", Rows: c.paid, Given: c.given}); has != c.has || !errors.Is(err, c.err) {
 			t.Errorf("with %s, it has the debit: %v (%v)", name, has, err)
 		}
 	}
@@ -72,4 +94,11 @@ func TestBooksHaveAReceiptsDebitOnlyWithEveryPartThatTookARow(t *testing.T) {
 			t.Errorf("with %s, it has the debit: %v", name, has)
 		}
 	}
+}
+
+func TestKnownIssueAnEarlierNetworksReceiptThatLeftRowsOutIsRefused(t *testing.T) {
+	rows := rowsOf(2)
+	done := booksWith(&pb.PastOrder{Id: "pay", Role: "debit", Short: []uint32{0}, AmountsHash: debitsHash(rows)})
+	has, err := done.HasDebit(Receipt{ID: "pay", Rows: rows[1:]})
+	knownbug.Want(t, has, "the true receipt of a payout by hand is refused: %v", err)
 }

@@ -18,6 +18,8 @@ type Receipt struct {
 	// ID is that of the debit, if it is known.
 	ID   string
 	Rows []csvfile.Amount
+	// Given has all the debit's rows, with those that it left out, if they are known.
+	Given []csvfile.Amount
 }
 
 // DebitAsBefore is Transfer for a debit that has a receipt already, whose rows may have been paid. If the record lacks the

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -68,4 +70,28 @@ func TestOneFaultyFeedersEpochGetsNoSoundKeepersWord(t *testing.T) {
 		wantError(t, pathOf(dir, archive.File{Epoch: 1, Part: archive.Record}), err)
 	}
 	get(m.streamTo(sound, data).Append(t.Context(), m.logOf(data), listing()))
+}
+
+// A founder has no keeper to compare with.
+func TestKnownIssueAFaultyFeedersForgeryFoundsANetwork(t *testing.T) {
+	testmode.Full(t)
+	m, dir := newMarket(t), t.TempDir()
+	get(m.backUp(dir, m.settle(1)))
+	balance := func() (uint64, error) {
+		b, err := Open(dir)
+		if err != nil {
+			return 0, err
+		}
+		defer b.Close()
+		books, err := b.Books(t.Context())
+		if err != nil {
+			return 0, err
+		}
+		return books.GetAccounts()[0].GetBalance(), nil
+	}
+	sound := get(balance())
+	get(0, mendtest.Theft.Apply(get(disk.OS(filepath.Join(dir, setup.ArchiveFolder))), 1))
+	get(0, os.RemoveAll(filepath.Join(dir, entriesFolder))) // the keepers' attestations there would show it up
+	forged, err := balance()
+	knownbug.Want(t, err != nil || forged == sound, "a new network starts from forged books, in which a balance of %d is %d (%v)", sound, forged, err)
 }

@@ -46,6 +46,11 @@ var (
 		}
 	})
 	Ending = inRecord("ending", true, func(ending *epochs.Ending) { ending.After.Totals.Burnt++ })
+	// Theft moves funds between two accounts, so the books still add up.
+	Theft = inRecord("theft", true, func(ending *epochs.Ending) {
+		ending.After.Accounts[0].Balance++
+		ending.After.Accounts[1].Balance--
+	})
 
 	Proofs   = Forgery{"proofs", archive.Proofs, func(r archive.Row, _ bool) ([]byte, error) { return append(r.Value, 0), nil }}
 	Openings = Forgery{"openings", archive.Openings, func(r archive.Row, _ bool) ([]byte, error) {
