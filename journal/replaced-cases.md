@@ -834,3 +834,24 @@ The other changes only add tests. The reader found no fault in the product code 
 ## A second reading of the changes since 8d0a9013
 
 Models that wrote none of these found each at least as strict as before: `TestKeepersThatLeftLongAgoStopNoBareMajority`, the former known issues of elections and forwarders, the three tests of lost indexes in 811d2c34, ~~OnlyASoundDealerRefutesAComplaint~~, the split of the test with half silent, and 0f8fd85d. 9311e54a has the same checks, but fewer networks at once no longer starve each other. [One change of a checker](bugs/103c-late-challenges.md#seed-56-again) was looser, and was not kept.
+
+## The waiver
+
+Since [bug 133](bugs/133-defaults-lost-money.md), a case that debits with no backup or delay, or refounds with no evidence, needs the waiver. Cases drop `ASSAY_*` from the environment, so the program is wrapped:
+
+    printf '#!/bin/sh\nASSAY_WAIVE=backup,delay,evidence exec %s "$@"\n' /path/to/assay >wrapped
+    chmod +x wrapped
+    export ASSAY_BIN=$PWD/wrapped
+
+**They are as strict through it,** says a model that wrote none of the fix. The waiver turns off just the three new refusals, which no case is about. Every wait for a listed backup, every delay that is set and every check of given evidence stays. `exec` keeps the process, so signals and exit codes are the program's. Without the wrapper, a case that wants a refusal could pass on the wrong one.
+
+It played bug 132's seven cases through the wrapper, and all passed. Of the three that copy the program, `verify_fails_on_a_read_only_root` must be played without it, since its root has no shell. One that changes its user needs a program that all can read. No case shows the defaults any more: the tests in `waive_test.go` and the deployment page do.
+
+| changed test | verdict | why |
+| --- | --- | --- |
+| `keepertest.Main` sets the waiver | As strict. | Older tests meet what they met before. The pages' tests and the compose test run without it, so they cannot hide a refused step. |
+| `TestBooksHaveAReceiptsDebitOnlyWithEveryPartThatTookARow`, now in `evidence_test.go` | As strict, for a changed rule. | It has the same ten cases and answers. A role's debit now needs its rows' hash, and a new test refuses other rows. |
+| `TestDeploymentPageWorksAsWritten` | Stricter. | It has the same checks, no waiver, and refounds after one backup is wiped. |
+| `TestTheComposeFilesCommandsPayItsHost` | Stricter. | Both backups must have the deposit. |
+| The test of a failing volume | As strict. | Its new calls can fail too. Its stamps never change, so other tests must show those. |
+| `TestARolesDebitPassesForAReceiptOnlyIfItTookThoseRows` | The reader changed it, and nobody else has read that. | Its case of unknown rows has moved to `TestAnEarlierNetworksDebitThatLeftRowsOutIsComparedByAllItsRows`, which wants the same refusal, with its reason. |

@@ -128,3 +128,26 @@ A tester, which is a model, tried the fixes of bugs 130 and 131.
 **Changed tests.** `TestALoneKeepersDiskFromDuringItsChangeDoesNotRunAlone` and `TestADiskFromBeforeGrowthDoesNotRunAlone` are as strict as before. Each keeps its old assertions for a keeper with no floor, and adds the case with one.
 
 **Leads.** A newcomer writes floors for the generations that it passes through, so a false one may outlast the emptying of its disk. A network on Raft writes no floor, so read-only key folders would stop all its keepers together when rules 7 begin. Not played: `disk-end` under power cuts, and keepers of 89479f2f beside these.
+
+## Backups and safeguards
+
+It tried the fixes of bugs [132](bugs/132-backup-on-no-evidence.md) and [133](bugs/133-defaults-lost-money.md), at a81b1492.
+
+| find | outcome |
+| --- | --- |
+| A second refounding called the true backup "an older or a damaged copy", once a frozen account had been left out of a payout in the first network. 89479f2f took such a receipt. | fixed for `payouts run`; open for a receipt by hand, whose refusal now gives the true reason |
+| A debit with no `--earnings` took earnings with no delay and no waiver: with the payments key, with a receipt, or with `--force`. | open: the rules hold no credit against such a debit, so to demand a delay would guard nothing |
+| One `assay backups add` listed a folder, and not a bucket that was 13 s slower to start. The guide ran it once, and says that either backup has every order. | the guide now repeats it |
+
+It also gave tests to two limits that had none. A forged ending is caught by the attestations in the backup's log, and passes once the forger deletes that too.
+
+**What held.** Six keepers fed a folder and a bucket in SeaweedFS. Before each of 23 debits a keeper was killed, or a file was deleted or overwritten. Each was confirmed, in 12 s at worst, and `backups reach` found it in both. Two backups started at once in folders and in buckets, and in a network that was rolled from 89479f2f. Beside two keepers of 89479f2f, a lost volume and a lost `entries/id` were replaced as the guide says, and both backups then founded a network. There, debits among 30,000 accounts went through settlements every 4 s.
+
+**Changed tests.** [The second reading](replaced-cases.md#the-waiver) has its verdicts.
+
+**Leads.**
+
+- By reading, `--confirmed` passes half a file once that is an earlier network's, and any old order counts as evidence.
+- By reading, a second backup cannot start in an empty folder once two keepers have fed the first an epoch, until `assay keeper backup` fills it.
+- `backups reach` on a live bucket is often overtaken by epochs of 4 s, and says to run it again.
+- Not played: 100,000 accounts, a slow or hanging store, and a harmed backup that two keepers of 89479f2f feed, which they would still confirm.

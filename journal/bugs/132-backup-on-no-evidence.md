@@ -30,7 +30,7 @@ None of the other ways was built:
 - Each word takes one `stat` for each piece of the open epoch, and for each record since the last whole checkpoint. In a bucket it takes three more listings. Older epochs cost nothing (`TestAWordRereadsNoSettledFileUntilItsProofExpires`).
 - The first word after a settlement also reads the checkpoint. So does a proof's renewal, which takes at most 1% of a feeder's time. Neither was timed at 100,000 accounts.
 - `backups add` and `forget` ask every keeper, and wait up to 5 s for one that hangs.
-- `--confirmed` reads its order's epoch. So does a receipt of a granted key that left rows out. If that was an earlier network's, it is refused, and must be left out.
+- `--confirmed` reads its order's epoch. So does the receipt of a granted key's payout by hand that left rows out. If that was an earlier network's, it is refused, and must be left out. A file of `payouts run` was too, until [a tester](../testers-of-the-fixes.md#backups-and-safeguards) showed it. That has all the rows, so it now needs no epoch (`TestAnEarlierNetworksDebitThatLeftRowsOutIsComparedByAllItsRows`).
 
 ## What is left
 
