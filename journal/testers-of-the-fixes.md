@@ -123,11 +123,11 @@ A tester, which is a model, tried the fixes of bugs 130 and 131.
 | A keeper that is replaying misses a fork behind a snapshot. | open; seen only with a replay that a test holds up |
 | A pair stalls on an old machine and a seal of a keeper that has left. | open; seen only in the simulation |
 
-**What held.** Keepers wrote their floors as a plain user with only their own folder writable. Systemd and containers were not run. With every `keys/` full or read-only during a change, a plain start finished it once they were writable. `assay keeper init` refuses keys that have served a network, so no floor reaches a refounding. In 61 random steps on two to six keepers, none halted and no credit was lost: changes of keepers, old and empty disks, restores from older backups, pauses, buckets, and epochs that the others had lost.
+**What held.** Keepers wrote their floors as a plain user with only their own folder writable. Systemd and containers were not run. With every `keys/` full or read-only during a change, a plain start finished it once they were writable. `assay keeper init` refuses keys that have served a network, so no floor reaches a refounding. In 61 random steps on two to six keepers, none halted and no credit was lost: changes of keepers, old and empty disks, restores from older backups, pauses, buckets, and epochs that the others had lost. Nor in 26 more, where each start was of this program or of 89479f2f.
 
 **Changed tests.** `TestALoneKeepersDiskFromDuringItsChangeDoesNotRunAlone` and `TestADiskFromBeforeGrowthDoesNotRunAlone` are as strict as before. Each keeps its old assertions for a keeper with no floor, and adds the case with one.
 
-**Leads.** A newcomer writes floors for the generations that it passes through, so a false one may outlast the emptying of its disk. A network on Raft writes no floor, so read-only key folders would stop all its keepers together when rules 7 begin. Not played: `disk-end` under power cuts, and keepers of 89479f2f beside these.
+**Leads.** A newcomer writes floors for the generations that it passes through, so a false one may outlast the emptying of its disk. A network on Raft writes no floor, so read-only key folders would stop all its keepers together when rules 7 begin. Not played: `disk-end` under power cuts.
 
 ## Backups and safeguards
 
