@@ -2,6 +2,7 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -123,7 +125,10 @@ func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 		next.matching = a.last.after(signed)
 	}
 	if found, failed := errors.AsType[*audit.Discrepancy](err); failed {
-		err = a.keepEvidence(next.Epoch, found)
+		if trouble := a.keepEvidence(next.Epoch, found); trouble != nil || errors.Is(err, errOneServer) {
+			return false, cmp.Or(trouble, err)
+		}
+		err = nil
 	}
 	if err == nil {
 		err = a.advance(next)
@@ -131,8 +136,11 @@ func (a *Auditor) auditNext(ctx context.Context) (audited bool, _ error) {
 	return err == nil, err
 }
 
+// errOneServer goes with a discrepancy that may be one server's lie. That alerts, but the epoch is audited again.
+var errOneServer = errors.New("no second server has given its export")
+
 // auditAny audits an export, and if that fails, those of further servers. A false one must neither fail a sound epoch nor hide its credits.
-// The epoch fails once two servers' exports do, or all that can be had.
+// A failure is final once two servers' exports fail, or the only server's does.
 func (a *Auditor) auditAny(ctx context.Context, number uint64) (after string, signed *signedCredits, err error) {
 	after, signed, err = a.audit(ctx, a.client, number, false)
 	pruned := pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND
@@ -143,7 +151,8 @@ func (a *Auditor) auditAny(ctx context.Context, number uint64) (after string, si
 		return after, signed, err
 	}
 	var failures int
-	for server := range a.client.EachServer() {
+	servers := slices.Collect(a.client.EachServer())
+	for _, server := range servers {
 		hash, credits, failure := a.audit(ctx, server, number, pruned)
 		if failure == nil {
 			a.log.Warn("one server's export of an epoch was false or incomplete, and another's passes", "epoch", number, "reason", err)
@@ -153,9 +162,12 @@ func (a *Auditor) auditAny(ctx context.Context, number uint64) (after string, si
 			after, signed, err = hash, credits, failure
 			failures++
 		}
-		if failures > 1 {
-			break
+		if failures == min(2, len(servers)) {
+			return after, signed, err
 		}
+	}
+	if _, isFalse := errors.AsType[*audit.Discrepancy](err); isFalse {
+		err = fmt.Errorf("%w, and %w", err, errOneServer)
 	}
 	return after, signed, err
 }
