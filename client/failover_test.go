@@ -86,6 +86,39 @@ func TestLongPollLeavesAKeeperThatAnotherCallHasFoundSilent(t *testing.T) {
 	})
 }
 
+// The two tests above leave one keeper, whose word alone comes later. With a second, all of Watch keeps their limits.
+func TestWatchDoesNotWaitOutKeepersThatAreGone(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		const wait = 5 * time.Second
+		network, mocks := startMocks(t, 4)
+		c, preferred := newClient(t, network, mocks, Options{})
+		for _, m := range preferred[:2] {
+			must[*pb.GetStatusResponse](t)(c.At(m.id).GetStatus(t.Context(), new(pb.GetStatusRequest)))
+			m.paused.Store(true)
+		}
+		start := time.Now()
+		_, err := c.Watch(t.Context(), &pb.WatchRequest{WaitMs: wait.Milliseconds()})
+		if err != nil || time.Since(start) > wait+6*time.Second {
+			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
+		}
+	})
+}
+
+func TestWatchLeavesAKeeperThatAnotherCallHasFoundSilent(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		must[*pb.WatchResponse](t)(c.Watch(t.Context(), new(pb.WatchRequest)))
+		preferred[0].paused.Store(true)
+		go func() { _ = claim(t, c) }()
+		start := time.Now()
+		_, err := c.Watch(t.Context(), &pb.WatchRequest{WaitMs: 25_000})
+		if err != nil || time.Since(start) > 3*time.Second {
+			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
+		}
+	})
+}
+
 func TestCallStaysWithASlowKeeperWhenThereIsNoOther(t *testing.T) {
 	virtual(t, func(t *testing.T) {
 		network, mocks := startMocks(t, 1)
