@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -84,5 +85,22 @@ func TestAHostRepeatsOnlyItsLastUnknownClaim(t *testing.T) {
 		if raises < 2 {
 			t.Errorf("it made %d claims", raises)
 		}
+	})
+}
+
+// Before rules 7 no opening is acknowledged, and here no second keeper takes its repeat.
+func TestKnownIssueAHostThatOnlyOneKeeperServesCallsItsClaimUnopened(t *testing.T) {
+	testmode.Full(t)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecord(t, equalWeights(2)...)
+		keepers := newFiveKeepers(r, true)
+		for _, k := range keepers.all[1:] {
+			k.lie = func(proto.Message, func() (proto.Message, error)) (proto.Message, error) {
+				return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "its links to most others are down")
+			}
+		}
+		h := r.start(0, honest, keepers.install)
+		r.sleepUntil(r.until(func(e *pb.Epoch) bool { return e.GetCounts().GetOpened() > 0 }).GetDeadline() - 1)
+		knownbug.Want(t, h.Status().Opened, "the record has its opening, and at the deadline it says that it has none")
 	})
 }
