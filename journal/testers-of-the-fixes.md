@@ -151,3 +151,38 @@ It also gave tests to two limits that had none. A forged ending is caught by the
 - By reading, a second backup cannot start in an empty folder once two keepers have fed the first an epoch, until `assay keeper backup` fills it.
 - `backups reach` on a live bucket is often overtaken by epochs of 4 s, and says to run it again.
 - Not played: 100,000 accounts, a slow or hanging store, and a harmed backup that two keepers of 89479f2f feed, which they would still confirm.
+
+## One keeper's word and a lying relay, at 90f71daa
+
+| find | outcome |
+| --- | --- |
+| A lying relay beside one that was stopped for 20 s still made the auditor skip an epoch's credits for good. | [fixed](bugs/137-one-keepers-word.md#a-lying-relay); the false alert stays |
+| Under rules 6, a host that reached one keeper of three called its accepted claim unopened. Version 7's did not. Both were paid. | open |
+| Hosts of either release whose other keepers were silent learnt of the seal 30 to 45 s late. With 20 s of validation they earned nothing, and with 120 s all. | open |
+| The relay that sits on `GetModule` cost 1 of 8 hosts an epoch. | still open |
+
+**What held,** in one run each. Six hosts of version 7 had an epoch, then six of this release, and then three of each side by side. The counts include the operator's few calls.
+
+| keepers | relays | rules | calls, version 7 | calls, now | pay beside version 7's |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0 | 7 | 75 | 75 | +0.8% |
+| 1 | 2 | 7 | 84 | 83 | -0.4% |
+| 2 | 0 | 7 | 112 | 114 | +0.4% |
+| 3 | 2 | 7 | 106 | 110 | -0.9% |
+| 6 | 0 | 7 | 127 | 127 | -1.1% |
+| 6 | 2 | 7 | 110 | 109 | -0.3% |
+| 3 | 0 | 6 | 166 | 158 | -0.4% |
+| 6 | 2 | 6 | 154 | 167 | +1.9% |
+
+Like hosts differed by more, on busy cores. `assay accounts` listed 8,000 accounts five times among 80 claims a second, in 1.8 to 4.0 s, and version 7's took 1.3 to 3.5 s. The controls of the five fixed cases of a lying relay passed.
+
+**The changed tests.** Those that now call the poll of one keeper are looser for callers of `Watch`, so they were run with all of it.
+
+- Both tests of a long poll leave one keeper, whose lone word takes 3 s more. With a second, `Watch` keeps their limits, which two new tests now check.
+- `TestEveryCallLeavesTwoKeepersThatAreCutOff` fails 1 seed of 100, with 6.27 s where 6 are allowed.
+- In `TestStarvedKeeperIsLeftAfterALatePoll`, `Watch` also leaves the keeper that is a little less late.
+- The mocks of `TestARelayThatSitsOnNewsIsLeft` do not fit a second question, so nothing shows that all of `Watch` leaves just such a relay.
+
+By reading, the test of a slow home, the lab's `Witness`, the host's mock keepers, its walk of fields and the mutation of `second-look` are as strict as before.
+
+**Leads.** A liar that starves its witness was not played, nor was a real keeper's witness: the hosts above could use a carrier. By reading, a network's only relay can still make a repeated debit exit with 2.

@@ -20,6 +20,7 @@ A third tester, also a model, then put a mock in front of one relay.
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | One flipped bit made the auditor fail a sound epoch, and skip its credits for good. | It audited one server's export, once. | An epoch fails only once two servers' exports do. | `TestNoReaderOfAnExportActsOnOneRelaysWord` |
+| A tester of that fix stopped the sound relay for 20 s, and the credits were skipped again. | All exports that could be had just then were enough. | One server's failure alerts, and the epoch is audited again until a second has answered. | the same |
 | `assay books --month` printed swapped names and false totals. | Between two epochs no answer had the last checkpoint's hash. | `Watch` gives it on request. Names for the repeat of a lease are checked so too. | the same |
 | The repeat of a debit that was carried out exited with 2. | Its absence from one export was believed. | A second server must lack it. | the same |
 | A look-up rested on one keeper while all six served. | The home relay carried, and held, all questions by name. | One more goes by a second relay. | `TestOneRelayMakesNoLookUpRestOnOneKeeper` |
