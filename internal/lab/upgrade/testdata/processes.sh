@@ -1,4 +1,4 @@
-# shellcheck shell=bash disable=SC2154
+# shellcheck shell=bash disable=SC2154,SC2034
 # Starts and stops the keepers and hosts of a small network, in a temporary folder. The caller sets assay to a binary.
 
 work=$(mktemp -d)
