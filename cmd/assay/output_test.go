@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -80,9 +81,16 @@ func TestOnlyServicesOutliveTheReadersOfTheirOutput(t *testing.T) {
 				}
 				return node
 			}
-			// This keeper runs on the data folder that founding made, which the cluster does not use.
+			// This keeper runs on the data folder that founding made, which the cluster does not use. The cluster's floor is not its own.
+			keys := t.TempDir()
+			noError(t, os.CopyFS(keys, os.DirFS(string(c.Layout.Keys(1)))))
+			floors, err := filepath.Glob(filepath.Join(keys, "floor.*"))
+			noError(t, err)
+			for _, floor := range floors {
+				noError(t, os.Remove(floor))
+			}
 			api, metrics := reservedAddress(t), reservedAddress(t)
-			folders := []string{"keeper", "--keys", string(c.Layout.Keys(1)), "--data", c.Layout.Data(1)}
+			folders := []string{"keeper", "--keys", keys, "--data", c.Layout.Data(1)}
 			keeper := start(append(folders, "--listen", api, "--peer-listen", reservedAddress(t))...)
 			dir, _ := initHost(t)
 			host := start("host", "--dir", dir, "--metrics", metrics)

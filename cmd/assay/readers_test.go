@@ -113,7 +113,9 @@ func TestKeepersTakeNoAddressOnceAGrantHasRunOut(t *testing.T) {
 	t.Parallel()
 	s := payingShop(t, "keys grant SECRET --may debit --limit 9 --until 24h")
 	noError(t, postUnjudged(t, s.c))
+	ended := s.c.Leader().GetNow() + (24 * time.Hour).Milliseconds()
 	s.c.Advance(25 * time.Hour)
+	s.c.Until("record time has followed the clock", func() bool { return s.c.Leader().GetNow() > ended })
 	if err := postUnjudged(t, s.c); !strings.Contains(fmt.Sprint(err), "payouts rekey") {
 		t.Errorf("the keepers answer %v", err)
 	}

@@ -163,7 +163,7 @@ func TestBrowserAgreesWithTheCommandsUnderClassesPoolsAndLeases(t *testing.T) {
 	b.says("/epochs/3", found(`(Class main: The reward pool.*)\n(Class gpu: The reward pool.*)`, "status")...)
 	b.says("/epochs/3", "200 "+found(`Class gpu: .*(about \S+)`, "status")[0])
 	b.says("/hosts/host-0", found(`absence +(leased.*)`, "account host-0")...)
-	b.says("/epochs/3/hosts/host-0", "would have earned "+found(`a pause, and lost (\d+)`, "explain --epoch 3")[0]+" more")
+	b.says("/epochs/3/hosts/host-0", "would have earned "+found(`a pause, or since going live, and lost (\d+)`, "explain --epoch 3")[0]+" more")
 	books := strings.Join(found(`(?s)credited +(\d+).*rewarded +(\d+).*debited +(\d+).*fees +(\d+).*burnt +(\d+).*held +(\d+)`, "books"), " ")
 	if text := b.read("/books"); !strings.Contains(strings.ReplaceAll(text, ",", ""), books) {
 		t.Errorf("the books are %s, and the page says %s", books, text)
