@@ -70,6 +70,9 @@ func TestAHostsOwnAbsenceIsNoLoss(t *testing.T) {
 	if _, lost := lifeOf(usual, []uint64{usual, usual, usual, usual, 0}, 6, 7, func(uint64, *pb.Payout) {}); lost > 0 {
 		t.Errorf("a host that had stopped before lost %d", lost)
 	}
+	if _, lost := lifeOf(usual, []uint64{usual, 0}, 5, 6, func(uint64, *pb.Payout) {}); lost > 0 {
+		t.Errorf("a host that had stopped long before lost %d", lost)
+	}
 }
 
 func TestAHostThatWasAwayBeforeAnIncidentStillHasALoss(t *testing.T) {

@@ -14,7 +14,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -34,6 +33,8 @@ const (
 	slowed
 	neverVotes
 	mishaps
+	// halved is never drawn, since under doubled work it looks exactly like a capped host.
+	halved
 )
 
 // change is something that the operator or a host does, with or without the incident.
@@ -120,7 +121,10 @@ func (m *market) playEpoch(scores []uint64, harm []mishap) {
 	for i, h := range m.Hosts {
 		score := scores[i]
 		if harm[i] == slowed {
-			score = score * 3 / 5 // a half would look exactly like a capped host under doubled work
+			score = score * 3 / 5
+		}
+		if harm[i] == halved {
+			score /= 2
 		}
 		if harm[i] == cutOff || protocol.Leased(m.Open().Account(h.Name).GetAbsence(), m.Open().Number()) {
 			continue
@@ -158,6 +162,8 @@ type story struct {
 	change
 	first, last, at uint64
 	harm            []mishap
+	// vary, if set, changes an epoch's scores, with or without the incident.
+	vary func(epoch uint64, scores []uint64)
 }
 
 func (s story) play(t *testing.T, harm []mishap) *market {
@@ -169,6 +175,9 @@ func (s story) play(t *testing.T, harm []mishap) *market {
 		scores, now := slices.Clone(m.scores), make([]mishap, len(harm))
 		if s.first <= number && number <= s.last {
 			now = harm
+		}
+		if s.vary != nil {
+			s.vary(number, scores)
 		}
 		if number+1 == s.at {
 			s.do(m)
@@ -186,12 +195,13 @@ func (s story) losses(m *market) ([]IncidentLoss, error) {
 	return losses, err
 }
 
-func (s story) check(t *testing.T) {
+// misses tells of each host that is given over a hundredth more or less than it lost.
+func (s story) misses(t *testing.T) (all []string) {
 	hit, spared := s.play(t, s.harm), s.play(t, make([]mishap, len(s.harm)))
 	losses, err := s.losses(hit)
 	if errors.Is(err, ErrNoPrice) && s.mayRefuse && s.at >= s.first {
 		t.Log(err)
-		return
+		return nil
 	} else if err != nil {
 		t.Fatal(err)
 	}
@@ -203,9 +213,10 @@ func (s story) check(t *testing.T) {
 			}
 		}
 		if want := max(spared.paid[i]-hit.paid[i], 0); math.Abs(got-want) > want/100 {
-			t.Errorf("host %d lost %.0f, and is given %.0f: %+v", i, want, got, losses)
+			all = append(all, fmt.Sprintf("host %d lost %.0f, and is given %.0f", i, want, got))
 		}
 	}
+	return all
 }
 
 func TestALossIsWithinAHundredthOfWhatTheSameEpochsPayWithoutTheIncident(t *testing.T) {
@@ -225,16 +236,28 @@ func TestALossIsWithinAHundredthOfWhatTheSameEpochsPayWithoutTheIncident(t *test
 			}
 			t.Run(fmt.Sprintf("%s in %d, harm %v in %d to %d", c.name, s.at, s.harm, s.first, s.last), func(t *testing.T) {
 				t.Parallel()
-				s.check(t)
+				for _, miss := range s.misses(t) {
+					t.Error(miss)
+				}
 			})
 		}
 	}
 }
 
-func TestKnownIssueAHostThatIsDueBackFromALongLeaseIsGivenNoLoss(t *testing.T) {
+func TestAnIncidentIsRefusedIfAChangeHidesAnAbsentHostsScore(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	s := story{change: change{do: leaseFor(24)}, at: 3, first: 27, last: 27}
-	losses, err := s.losses(s.play(t, []mishap{cutOff, unharmed, unharmed}))
-	knownbug.Want(t, len(losses) > 0 || err != nil, "it missed the first epoch after its lease, and the losses are %v", losses)
+	harm := []mishap{unharmed, cutOff, cutOff}
+	shorter := change{do: setting(func(p *pb.Params) { p.WorkMs /= 2 }, 0.5)}
+	capped := func(_ uint64, scores []uint64) { scores[0] = 1000 }
+	newPuzzle := inFifth("a puzzle", harm...)
+	newPuzzle.last, newPuzzle.at = 6, 6
+	for name, s := range map[string]story{
+		"shorter work, and only a capped host claims": {change: shorter, first: 5, last: 5, at: 5, harm: harm, vary: capped},
+		"another puzzle after an outage":              newPuzzle,
+	} {
+		if losses, err := s.losses(s.play(t, s.harm)); !errors.Is(err, ErrNoPrice) {
+			t.Errorf("%s: the losses are %v, and the error is %v", name, losses, err)
+		}
+	}
 }

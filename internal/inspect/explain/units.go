@@ -54,17 +54,24 @@ func (x *incident) refuseUnits(e *pb.Epoch, class, why string) error {
 
 // scoresFollow reports whether a new cost or work phase moves scores as it moves weights, or leaves them exactly as they were, as --max-score does.
 // The hosts that have a pace tell which. If they fit neither, or there are none, it is not known.
+// Nor is it if the change lowers scores and a host is missing, since the cap of those that claimed says nothing of its own room.
 func scoresFollow(was, now *pb.Params, twins []*twin) (follows, isKnown bool) {
 	var shown, offMoved, offUnmoved float64
+	mayHaveFallen := false
 	for _, t := range twins {
-		if pace := float64(t.host.GetPayout().GetPace()); pace > 0 && len(t.paces) > 0 && !t.away {
+		pace, moved := float64(t.host.GetPayout().GetPace()), ledger.InUnitsOf(now, was, t.pace)
+		switch {
+		case t.away:
+		case pace == 0:
+			mayHaveFallen = mayHaveFallen || !t.stopped && moved < t.pace
+		case len(t.paces) > 0:
 			shown += pace
-			offMoved += math.Abs(pace - float64(ledger.InUnitsOf(now, was, t.pace)))
+			offMoved += math.Abs(pace - float64(moved))
 			offUnmoved += math.Abs(pace - float64(t.pace))
 		}
 	}
 	if offUnmoved == 0 {
-		return false, shown > 0
+		return false, shown > 0 && !mayHaveFallen
 	}
 	return true, offMoved < tolerance*shown
 }
