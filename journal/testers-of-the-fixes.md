@@ -186,3 +186,20 @@ Like hosts differed by more, on busy cores. `assay accounts` listed 8,000 accoun
 By reading, the test of a slow home, the lab's `Witness`, the host's mock keepers, its walk of fields and the mutation of `second-look` are as strict as before.
 
 **Leads.** A liar that starves its witness was not played, nor was a real keeper's witness: the hosts above could use a carrier. By reading, a network's only relay can still make a repeated debit exit with 2.
+
+## The figures
+
+A tester, which is a model, tried `assay losses` (bug 139) and [three small fixes](bugs/three-small-faults.md). Each find showed on real processes in 2 runs of 2, and not in its control. Scores were set by `--max-score`.
+
+| find | outcome |
+| --- | --- |
+| The work phase fell to a quarter, and only a capped host claimed. An absent one got 8,490 for an epoch worth at most 2,500. | Now refused, and so is such an incident among hosts that are all capped. The reverse, a capped absent host under longer work, is open, and was seen only in a test. |
+| A host slowed to a tenth two epochs before the span. It lost nothing, earned 1,980, and got 20,060. | open: the usual pace is a median of five |
+| With no incident, scores 10% up and down got 5% of their pay. In one run, uncapped hosts on busy cores got 11 to 30%. | open: the twin has a host's good epochs, and none of its bad ones |
+| The price fell to a tenth just after `--to`. A host got 12,044 for 10,183. | open: the manual says that this part is a forecast |
+
+**What held.** A timed ban that ended in its epoch, one that outlasted it, and an owner's timed ban gave nothing, in six spans. An incident among uncapped hosts was priced. Beside a work phase 5% longer it was refused, as real scores seldom fit within 1%. An owner's draft and order were read in UTF-8 and both kinds of UTF-16, with a mark. A keeper's stream has the header for nginx, which was not run. The limit on warnings was only read, and its test run.
+
+**Changed tests.** `TestAnotherPuzzleAfterAnOutageInventsNoLoss` was rightly removed, but no test then demanded the refusal that replaced it. One now does. `TestAHostsOwnAbsenceIsNoLoss` had swapped a host that stopped long before for one that had just stopped, and now has both. `TestAnEpochTellsWhatItWaitedForAndWhoLostPay` changed one phrase, and is as strict. The seeded test's five misses had no test, and now each has a known-issue test with its own workload.
+
+**Leads,** all by reading. A ban that is lifted during the work leaves a low score, which counts as a loss. `losses` dates a ban by the start of the work, and `explain` by the challenge. An owner's ban is applied to the machines that it has now. A host that is switched off for good during a pause is paid from the pause's end.

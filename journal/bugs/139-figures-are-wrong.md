@@ -14,13 +14,13 @@ It plays a [twin](../month.md#losses) of each host, and `credit` pays the differ
 | pay for a host that had stopped | It had to have missed most of five epochs. | One with no claim in the last epoch before counts from its next claim. |
 | pay for a leased host | A host with no weight has no payout to show its excuse. | It stays away until it has a record again. Leases and bans within the span come from the feed. |
 
-**A new cost or work phase.** The first plan was to refuse that too. But it is a usual cause of an incident, and the hosts that claimed mostly show the answer. Either their scores moved as the rules move weights, within 1%, or they stayed exactly as they were, as under `--max-score`. The absent are taken to be like them, and anything else is refused.
+**A new cost or work phase.** The first plan was to refuse that too. But it is a usual cause of an incident, and the hosts that claimed mostly show the answer. Either their scores moved as the rules move weights, within 1%, or they stayed exactly as they were, as under `--max-score`. The absent are taken to be like them, and anything else is refused. So are scores that stayed under a change that lowers scores, if a host is absent: a tester saw such a host get over three times its pay (`TestAnIncidentIsRefusedIfAChangeHidesAnAbsentHostsScore`).
 
-At first "stayed" had a tolerance of 1% too. In 2 of 80 seeded incidents a host at half speed, under work of twice the length, passed for a capped one, and losses came out 12 to 55% too low. That record is the same as a capped host's, so no method can tell them apart. Now the score must be the same to the unit, which a slowed machine hardly meets. The test's hosts slow to three fifths.
+At first "stayed" had a tolerance of 1% too. In 2 of 80 seeded incidents a host at half speed, under work of twice the length, passed for a capped one, and losses came out 12 to 55% too low. That record is the same as a capped host's, so no method can tell them apart. Now the score must be the same to the unit, which a slowed machine hardly meets. The test's hosts slow to three fifths, and those two incidents are `TestKnownIssueHalfSpeedUnderDoubledWorkIsTakenForACap`.
 
 **Tests.** `TestALossIsWithinAHundredthOfWhatTheSameEpochsPayWithoutTheIncident` plays the real rules with and without an incident, beside ten kinds of change; `-incidents` sets the count. Also `TestFoundingWeightsAreNotTakenForScores`, `TestALeaseIsNoLossOnceTheWeightHasFaded` and `TestAHostsOwnAbsenceIsNoLoss`.
 
-Of 120 incidents (`-incidents 12`), 117 were within 1% for every host, or refused. Two gave nothing for a loss of 9, where an epoch pays thousands. One, in the first live epoch, gave 4,842 for 4,778. The likely cause is the rules' rounding of weights, which the twin does not repeat exactly.
+Of 120 incidents (`-incidents 12`), 117 were within 1% for every host, or refused. Two gave nothing for a loss of 9, where an epoch pays thousands. One, in the first live epoch, gave 4,842 for 4,778. The likely cause is the rules' rounding of weights, which the twin does not repeat exactly (`TestKnownIssueASmallLossIsOffByOverAHundredth`). All of these have steady scores. [Uneven ones get too much](../testers-of-the-fixes.md#the-figures).
 
 **Cost.** An incident at a change of puzzle must be priced by hand. A host that happened to miss the epoch before gets nothing until it claims again. A span from epoch 1 is read twice.
 
