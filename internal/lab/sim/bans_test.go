@@ -127,6 +127,29 @@ func playBans(seed uint64) (Result, error) {
 	}, additions...)
 }
 
+// foundBanned is found with an owner that is banned from the start, and has no machine yet.
+func (b *banners) foundBanned(w *world, params *pb.Params) ([]*pb.Account, []*pb.Class) {
+	accounts, classes := b.found(w, params)
+	machine, owner := accounts[0], accounts[1]
+	machine.Owner, machine.Allowance, owner.Ban = nil, 0, &pb.Ban{Reason: "for good", FromEpoch: 1}
+	return accounts, classes
+}
+
+// Few random schedules have a newcomer's first enrolment in an epoch for all of which its owner is banned.
+func TestBansHoldOverAnOwnerThatIsBannedFromTheStart(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	b := &banners{keyholders: keyholders{world: newWorld(1, nil)}}
+	b.rollout.never = true
+	result, err := b.play(phase, func(w *world) {
+		b.planFaults()
+		w.every(time.Second/2, b.trespass)
+	}, b.foundBanned)
+	if refused := result.Counts["*assayv1.Command_Enrolment REASON_LIMIT"]; err != nil || refused == 0 {
+		t.Errorf("%d enrolments were refused: %v", refused, err)
+	}
+}
+
 func TestBansHoldBesideFaults(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()

@@ -204,6 +204,9 @@ func TestHostsThatStayAwayFromAnUpgradeLoseNoFunds(t *testing.T) {
 			fixtures = append(fixtures, "challenge", "voting", "undecided") // no other test opens these yet
 		}
 		for _, fixture := range fixtures {
+			if !isRecorded(format, fixture) {
+				continue
+			}
 			runBeside(t, &networks, fixture, func(t *testing.T) {
 				n, number := settleAlone(t, format, fixture)
 				n.expectFundsKept(format)
@@ -251,10 +254,10 @@ func finishWithCheats(t *testing.T, format uint32) {
 	}
 	for h, err := range n.client.Hosts(n.ctx, number) {
 		check(t, err)
-		// Of the four false claims, host-15's is inflated and fake-3's is never opened. In format 5, host-1 has backed one.
+		// Of the four false claims, host-15's is inflated and fake-3's is never opened. In formats 5 and 7, host-1 has backed one.
 		name := h.GetName()
 		honest := !strings.HasPrefix(name, "fake-") && name != "host-15"
-		punished := !honest && name != "fake-3" || format == protocol.Version5 && name == "host-1"
+		punished := !honest && name != "fake-3" || (format == protocol.Version5 || format == protocol.Version7) && name == "host-1"
 		if isAccepted(h.GetClaim()) != honest || (h.GetPayout().GetBurnt() > 0) != punished {
 			t.Errorf("the epoch ends with %v", h)
 		}

@@ -26,6 +26,9 @@ func TestTheFolderOfEveryFormatReachesSignedVotes(t *testing.T) {
 			n.settle(open)
 			open++
 		}
+		if format >= protocol.Version7 {
+			n.release() // no activation has ended the fixture's hold
+		}
 		n.settle(open)
 		n.expectAllAccepted(open)
 		for _, seen := range s.seen {
