@@ -57,7 +57,7 @@ func TestProcessesThatKeepRestartingOrDropTheirLogAlert(t *testing.T) {
 		},
 		{
 			secureNode("assay-keeper", address, n.Authority.CertPEM),
-			[]string{"keeper", "--keys", string(n.Layout.Keys(1)), "--data", n.Layout.Data(1), "--listen", address, "--peer-listen", freePair(t)},
+			[]string{"keeper", "--keys", n.KeysAsFounded(1), "--data", n.Layout.Data(1), "--listen", address, "--peer-listen", freePair(t)},
 			"AssayKeeperRestarting",
 		},
 	} {

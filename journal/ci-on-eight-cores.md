@@ -37,3 +37,14 @@ A stage that fails no longer ends the run, so one run shows all that is wrong.
 ## The second question
 
 Do the checks of `.ci/large` and the sweeps in virtual time pass on the fixes of rank 1, and do 100,000 schedules with old rosters have no fork or stall? Those are about nine hours of CPU, so they run on one machine of 32 cores.
+
+The sweeps and the race detector passed. `.ci/large` found two faults that `.ci/run` cannot see, so it must run after any change to the engine or the simulation:
+
+- The fix of a flood of log lines hid another warning, and the faulty build `junk` failed. [That is mended](bugs/three-small-faults.md).
+- No random schedule caught the planted bug of a banned owner's enrolment any more, nor did three times as many. It takes a newcomer's first enrolment in an epoch for all of which its owner is banned. The old schedules stay, and one more begins with the ban.
+
+## Tests that failed under a load of 80 to 150
+
+The tests on the real clock ran on 8 overloaded cores, before and after the fixes. Those of 89479f2f all passed, though its `external` ones were not run. After the fixes, one failed by chance: `TestKeepersTakeNoAddressOnceAGrantHasRunOut` moved the keepers' clock and posted at once, before record time had followed. It now waits for that.
+
+Six more failed for a reason. Three did not know format 7's fixtures, one looked for old words, and two ran a second keeper on the first one's floor. Their limits are unchanged, but no second reader has seen these mends.

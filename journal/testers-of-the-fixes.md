@@ -24,7 +24,7 @@ One keeper of six was a faulty build.
 
 ## Clients' records beside a lying relay, at 89479f2f
 
-The liar was a mock with one relay's TLS key. All six keepers were sound. No confirmed data was lost, and no bond burnt.
+This tester used lighter checks of its own, not every promise, and played no faults of disks, clocks or links. The liar was a mock with one relay's TLS key. All six keepers were sound. No confirmed data was lost, and no bond burnt.
 
 | find | outcome |
 | --- | --- |
@@ -48,7 +48,9 @@ The liar was a mock with one relay's TLS key. All six keepers were sound. No con
 | Sound keepers with and without a bucket disagreed on a long statement, so `statement` and `credit --earnings` failed. | open |
 | `assay follow --from` hung beside keepers of version 6, and called their signatures false. | open |
 
-Its notes list nothing that held. Whether a restart frees the stalled repair was not tried. The project's test of that stall also showed it in some runs with no reader.
+**What held.** One history of 1,647 epochs was founded on version 6, upgraded, and grown from four keepers to six. The feed, statements, books and orders matched the tester's checker at all six. Refills across the upgrade worked, and so did a refounding from a copy and a survivor.
+
+**Leads.** By reading, `host leave` does nothing for a leased host whose weight has faded. A backup in a bucket with a long history was not played. Whether a restart frees the stalled repair was not tried. The project's test of that stall also showed it in some runs with no reader.
 
 ## Readers of addresses, `go-live`'s files and the judge, at 22476c98
 

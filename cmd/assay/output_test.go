@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -81,16 +80,9 @@ func TestOnlyServicesOutliveTheReadersOfTheirOutput(t *testing.T) {
 				}
 				return node
 			}
-			// This keeper runs on the data folder that founding made, which the cluster does not use. The cluster's floor is not its own.
-			keys := t.TempDir()
-			noError(t, os.CopyFS(keys, os.DirFS(string(c.Layout.Keys(1)))))
-			floors, err := filepath.Glob(filepath.Join(keys, "floor.*"))
-			noError(t, err)
-			for _, floor := range floors {
-				noError(t, os.Remove(floor))
-			}
+			// This keeper runs on the data folder that founding made, which the cluster does not use.
 			api, metrics := reservedAddress(t), reservedAddress(t)
-			folders := []string{"keeper", "--keys", keys, "--data", c.Layout.Data(1)}
+			folders := []string{"keeper", "--keys", c.KeysAsFounded(1), "--data", c.Layout.Data(1)}
 			keeper := start(append(folders, "--listen", api, "--peer-listen", reservedAddress(t))...)
 			dir, _ := initHost(t)
 			host := start("host", "--dir", dir, "--metrics", metrics)

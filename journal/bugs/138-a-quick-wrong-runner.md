@@ -21,6 +21,8 @@ None of these was built.
 
 **Tests.** `TestKeepersWithAWrongRunnerDoNotOutrunASoundOne` plays two to five wrong runners, at 1 ms and 1 s a unit: all eight fail without the fix. `TestARunnersWordIsNotEnoughForASampleThatMustRunInTheModule` has a real module. `TestRunnersStandInAtOnceForAKeeperThatIsDown` and `TestAKeeperThatHangsKeepsRunnersOutForHalfTheWindowAtMost` test the other way.
 
+**The case itself** passed with units of 0.4 s, where the fakes were rejected after 25 and 28 s. With 0.8 s it got no outcome in its 70 s, on busy cores: every keeper had named another wrong sample, and ran both bonded samples again before it seconded one. They now run once for a claim (`TestAKeeperRunsTheBondedSamplesOnceForAllOfAClaimsWrongOnes`). Its next play, again on busy cores, still got no outcome in time. Twelve workers that all run the module need more than eight cores.
+
 ## A checker that passed everything
 
 A checker is shown the claimant's outputs, so that it can confirm any that differ. One that repeated them was never found. The keeper now makes some up (`checkers/decoy.go`): one in each claim until the checker has caught one, and then one sample in 512. A sound checker confirms each in two engines, which by arithmetic costs 2%. Running again some samples that a checker has passed would find it only on a false claim. Test: `TestACheckerThatPassesEverythingIsFoundOut`.

@@ -215,7 +215,7 @@ func (n *Node) judgeLeader() {
 		n.countComplaints()
 	}
 	if v.grievance != "" && n.ticks-v.contentTick > steadyTicks {
-		n.warnOf(n.link(n.viewLeader()), "no other keeper joins this one's complaint of the leader: "+v.grievance)
+		n.warnOf(n.link(n.viewLeader()), "no other keeper joins this one's complaint of the leader", "reason", v.grievance)
 	}
 }
 

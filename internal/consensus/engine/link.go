@@ -47,8 +47,9 @@ type reputation struct {
 	served, closed allowance
 	// What it has in the pool.
 	pending load
-	// It gets no snapshot before snapshotTick, and causes no warning before warnTick.
-	snapshotTick, warnTick int64
+	// It gets no snapshot before snapshotTick, and causes no warning before that text's tick in warnTicks.
+	snapshotTick int64
+	warnTicks    map[string]int64
 	// It has let a snapshot drip until that was given up. This is remembered until overranUntil.
 	overranUntil int64
 	// It has been slow to answer an ask. This is remembered until slowUntil.
@@ -184,12 +185,16 @@ func (n *Node) peers() []*link {
 	})
 }
 
-// warnOf logs at most one warning a minute about a keeper.
+// warnOf logs each warning about a keeper at most once a minute, so that none hides another. The text must be a constant.
 func (n *Node) warnOf(l *link, text string, details ...any) {
-	if n.ticks >= l.warnTick {
-		l.warnTick = n.ticks + 60*second
-		n.cfg.Logger.Warn(text, append([]any{"keeper", l.id}, details...)...)
+	if n.ticks < l.warnTicks[text] {
+		return
 	}
+	if l.warnTicks == nil {
+		l.warnTicks = map[string]int64{}
+	}
+	l.warnTicks[text] = n.ticks + 60*second
+	n.cfg.Logger.Warn(text, append([]any{"keeper", l.id}, details...)...)
 }
 
 func (n *Node) send(to *link, body Body) {

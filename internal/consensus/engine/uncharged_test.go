@@ -100,4 +100,8 @@ func TestMessagesThatDoNotDecodeFloodNoLog(t *testing.T) {
 	if warnings := strings.Count(log.String(), "dropped a message"); warnings != 2 {
 		t.Errorf("it warned %d times of two keepers", warnings)
 	}
+	r.node.warnOf(r.node.link(2), "something else")
+	if !strings.Contains(log.String(), "something else") {
+		t.Error("bad messages hide another warning")
+	}
 }

@@ -123,6 +123,8 @@ type claim struct {
 	called  bool
 	reach   vote.Samples
 	reachAt int
+	// bondedRight holds the bonded samples that this keeper has found right beside a wrong sample.
+	bondedRight vote.Samples
 	// failed holds the samples that this keeper could not compute, and noResult those that it could not twice.
 	failed, noResult vote.Samples
 	// stuck is set while it could be given up, which it has been since the listening clock showed stuckSince.

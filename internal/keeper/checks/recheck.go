@@ -135,12 +135,26 @@ func (j *Job) recheck(ctx context.Context, t task, done vote.Check) (added vote.
 			run(sample)
 		}
 	}
-	for sample := range j.epoch.bonded.Without(t.samples).Without(t.spoken).Each() {
-		if !wrong.Empty() && wrong.Within(j.epoch.bonded).Empty() {
+	if wrong.Empty() {
+		return added
+	}
+	for sample := range j.epoch.bonded.Without(t.samples).Without(t.spoken).Without(j.noteBondedRight(t.claim, vote.Samples{})).Each() {
+		if wrong.Within(j.epoch.bonded).Empty() {
 			run(sample)
 		}
 	}
+	j.noteBondedRight(t.claim, added.Without(wrong))
 	return added
+}
+
+// noteBondedRight adds to the bonded samples of a false claim that this keeper has found right, and returns them all.
+// They cost twice as much as the confirming of one wrong sample, so they run once for all of its disputes.
+func (j *Job) noteBondedRight(claim uint32, right vote.Samples) vote.Samples {
+	j.planner.mu.Lock()
+	defer j.planner.mu.Unlock()
+	c := &j.epoch.claims[claim]
+	c.bondedRight = c.bondedRight.Union(right.Within(j.epoch.bonded))
+	return c.bondedRight
 }
 
 // noteFinding queues a claim that has just become final, if it is false in a sample that one engine may have passed.

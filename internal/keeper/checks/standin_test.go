@@ -3,6 +3,7 @@ package checks
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,6 +72,32 @@ func TestKeepersWithAWrongRunnerDoNotOutrunASoundOne(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// countingBonded counts the bonded samples that a keeper runs.
+type countingBonded struct {
+	checker
+	count *int
+}
+
+func (c countingBonded) Run(ctx context.Context, checks []vote.Check) error {
+	for _, check := range checks {
+		*c.count += check.Doubted.Within(check.Samples).Within(vote.Spot()).Len()
+	}
+	return c.checker.Run(ctx, checks)
+}
+
+func TestAKeeperRunsTheBondedSamplesOnceForAllOfAClaimsWrongOnes(t *testing.T) {
+	w, claim := withNoVotes(t, vote.Spot().Union(vote.UnbondedSpot()).Complement())
+	counts := make([]int, len(w.keepers))
+	for i, k := range w.keepers {
+		e := k.classes[0].epoch
+		e.checker = countingBonded{e.checker, &counts[i]}
+	}
+	w.wantFinalBy(longestWait + takeover)
+	if w.Open().Finding(claim) == nil || slices.Max(counts) != vote.Spot().Len() {
+		t.Errorf("keepers ran %v bonded samples, and the finding is {%v}", counts, w.Open().Finding(claim))
 	}
 }
 
