@@ -38,8 +38,9 @@ A stage that fails no longer ends the run, so one run shows all that is wrong.
 
 Do the checks of `.ci/large` and the sweeps in virtual time pass on the fixes of rank 1, and do 100,000 schedules with old rosters have no fork or stall? Those are about nine hours of CPU, so they run on one machine of 32 cores.
 
-The sweeps and the race detector passed. `.ci/large` found two faults that `.ci/run` cannot see, so it must run after any change to the engine or the simulation:
+The sweeps passed. `.ci/large` took 27 minutes, and found three faults that `.ci/run` cannot see, so it must run after any change to the keeper or the simulation:
 
+- `TestAKeptSignatureCountsOnlyWholeAndForItsOwnHead` had a race of its own, also at 89479f2f. It swapped a keeper's table while that still answered a request which the other two had met. The table's weight is now atomic.
 - The fix of a flood of log lines hid another warning, and the faulty build `junk` failed. [That is mended](bugs/three-small-faults.md).
 - No random schedule caught the planted bug of a banned owner's enrolment any more, nor did three times as many. It takes a newcomer's first enrolment in an epoch for all of which its owner is banned. The old schedules stay, and one more begins with the ban.
 

@@ -2,6 +2,7 @@ package prover
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"kestrelgrid.example/assay/proof/weights"
@@ -15,21 +16,27 @@ func (weight oneRow) table(epoch uint64) *weights.Table {
 	return weights.NewTable(&pb.WeightsHead{Epoch: epoch, Classes: []*pb.ClassWeight{{}}}, []*pb.WeightRow{{Key: make([]byte, 32), Weight: uint64(weight)}})
 }
 
-func (weight oneRow) Head(_ context.Context, epoch uint64) (*pb.WeightsHead, error) {
-	return weight.table(epoch).Head, nil
+// heldRow is a keeper's oneRow. It can be changed while the keeper answers a request that a majority has already met.
+type heldRow struct{ atomic.Uint64 }
+
+func (h *heldRow) Head(_ context.Context, epoch uint64) (*pb.WeightsHead, error) {
+	return oneRow(h.Load()).table(epoch).Head, nil
 }
 
-func (oneRow) SettledAfter(context.Context, uint64) uint64 { return 0 }
+func (*heldRow) SettledAfter(context.Context, uint64) uint64 { return 0 }
 
 func (c *cluster) holdWeights(held ...oneRow) {
 	for i, k := range c.keepers {
-		k.Weights = held[i]
+		if k.Weights == nil {
+			k.Weights = new(heldRow)
+		}
+		k.Weights.(*heldRow).Store(uint64(held[i]))
 	}
 }
 
 // proveWeight has a keeper prove its own copy, and verifies that.
 func (c *cluster) proveWeight(t *testing.T, k *keeper) error {
-	p := must(k.Weights.(oneRow).table(5).Prove([32]byte{}))
+	p := must(oneRow(k.Weights.(*heldRow).Load()).table(5).Prove([32]byte{}))
 	if err := k.SignWeights(t.Context(), p.GetTable()); err != nil {
 		return err
 	}
