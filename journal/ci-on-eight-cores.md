@@ -49,3 +49,8 @@ The sweeps passed. `.ci/large` took 27 minutes, and found three faults that `.ci
 The tests on the real clock ran on 8 overloaded cores, before and after the fixes. Those of 89479f2f all passed, though its `external` ones were not run. After the fixes, one failed by chance: `TestKeepersTakeNoAddressOnceAGrantHasRunOut` moved the keepers' clock and posted at once, before record time had followed. It now waits for that.
 
 Six more failed for a reason. Three did not know format 7's fixtures, one looked for old words, and two ran a second keeper on the first one's floor. Their limits are unchanged, but no second reader has seen these mends.
+
+## The first run on quiet cores
+
+- The fault check failed by chance, for [a fault of the product](bugs/a-replaced-key-repeated-a-sealed-claim.md) that takes a late post.
+- The planted bug `seal-is-a-members` was not caught, since a new guard also stops its test's false snapshot at an empty keeper. The test now also sends it to a keeper that has its floor.

@@ -97,6 +97,11 @@ func (s *state) RepeatsSealedClaim(posted *pb.Claim) bool {
 	return h.Score > 0 && h.Claims(posted.GetScore(), posted.GetRoot())
 }
 
+// CheckClaimant refuses a claim whose signer is not its host's key in force. The host must have an account.
+func (s *state) CheckClaimant(posted *pb.Claim) error {
+	return s.bank.Of(posted.GetHost()).CheckSigner(posted.GetSigner())
+}
+
 // quarter counts the whole quarters of the work phase that have passed.
 func (s *state) quarter() int32 {
 	return int32(4 * (s.now - s.summary.GetWorkAt()) / s.params().GetWorkMs())

@@ -21,7 +21,7 @@ None of these was built.
 
 **Tests.** `TestKeepersWithAWrongRunnerDoNotOutrunASoundOne` plays two to five wrong runners, at 1 ms and 1 s a unit: all eight fail without the fix. `TestARunnersWordIsNotEnoughForASampleThatMustRunInTheModule` has a real module. `TestRunnersStandInAtOnceForAKeeperThatIsDown` and `TestAKeeperThatHangsKeepsRunnersOutForHalfTheWindowAtMost` test the other way.
 
-**The case itself** passed with units of 0.4 s, where the fakes were rejected after 25 and 28 s. With 0.8 s it got no outcome in its 70 s, on busy cores: every keeper had named another wrong sample, and ran both bonded samples again before it seconded one. They now run once for a claim (`TestAKeeperRunsTheBondedSamplesOnceForAllOfAClaimsWrongOnes`). Its next play, again on busy cores, still got no outcome in time. Twelve workers that all run the module need more than eight cores.
+**The case itself** passed with units of 0.4 s, where the fakes were rejected after 25 and 28 s. With 0.8 s it got no outcome in its 70 s, on busy cores: every keeper had named another wrong sample, and ran both bonded samples again before it seconded one. They now run once for a claim (`TestAKeeperRunsTheBondedSamplesOnceForAllOfAClaimsWrongOnes`). Its next play, again on busy cores, still got no outcome in time. On 32 idle cores, fakes were rejected after 21 and 28 s with 0.8 s, and after 13 s with 0.4 s, and the control passed. There 89479f2f upheld one.
 
 ## A checker that passed everything
 

@@ -482,3 +482,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | new | [One keeper's accusations held an epoch open, and spared fakes their bonds](accusations-held-a-claim-open.md) |
 | 139 | [Figures were wrong](139-figures-are-wrong.md) |
 | 143, 148 | [A flooded log, PowerShell's files and a buffering proxy](three-small-faults.md) |
+| new | [A replaced key was told that its claim had counted](a-replaced-key-repeated-a-sealed-claim.md) |

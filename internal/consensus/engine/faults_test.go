@@ -310,13 +310,32 @@ func TestAKeeperThatRejoinsWithoutEndCostsNoLeader(t *testing.T) {
 
 // The attacker has the key of a keeper that was replaced long ago, and now one of the roster's too.
 func TestASealOfAFormerKeeperCountsForNothing(t *testing.T) {
+	t.Run("at an empty keeper", func(t *testing.T) {
+		c := started(t, 6)
+		c.commit(c.at(1), 500)
+		c.compact()
+		c.crash(6)
+		c.at(6).disk.Wipe()
+		startBesideAFormerKeepersSeal(c)
+	})
+	t.Run("at one that has its floor", func(t *testing.T) {
+		c := started(t, 6)
+		c.commit(c.at(1), 500)
+		c.crash(6)
+		c.run(10_000) // so the others keep no entries for it
+		for range 20 {
+			c.commit(c.at(1), 500)
+		}
+		c.compact()
+		if !startBesideAFormerKeepersSeal(c) {
+			t.Error("no snapshot was sent")
+		}
+	})
+}
+
+// startBesideAFormerKeepersSeal starts keeper 6, whose first snapshot is a false one.
+func startBesideAFormerKeepersSeal(c *cluster) (sent bool) {
 	const former = 9
-	c := started(t, 6)
-	c.commit(c.at(1), 500)
-	c.compact()
-	c.crash(6)
-	c.at(6).disk.Wipe()
-	sent := false
 	c.filter = func(m *Message) bool {
 		if s, is := m.Body.(*Snapshot); is && !sent {
 			s.State, s.Seals, sent = []byte("false"), nil, true
@@ -329,6 +348,7 @@ func TestASealOfAFormerKeeperCountsForNothing(t *testing.T) {
 	c.start(6)
 	c.settle()
 	c.checkSame()
+	return sent
 }
 
 // Each keeper reads the others' clocks anew within two seconds, so for that long they differ on a time that has jumped.

@@ -195,3 +195,22 @@ func TestAnOrderThatIsLoggedToBeRefusedHasItsModuleChecked(t *testing.T) {
 		t.Errorf("%d were submitted, with the result %v", core.submitted.Load(), p.result.Err)
 	}
 }
+
+func TestOnlyAHostsKeyInForceRepeatsItsSealedClaim(t *testing.T) {
+	ledgertest.EachRules(t, protocol.Version5, func(t *testing.T, rules uint32) {
+		core := &instantCore{Net: ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}, Rules: rules})}
+		s, h := New(Config{Network: core.Network, Core: core}), core.Hosts[0]
+		own := h.ClaimCommand(h.Work(256, 256))
+		core.Log(own)
+		core.Seal()
+		others := proto.CloneOf(own)
+		others.GetClaim().Signer = core.NewHost("another").Public()
+		for command, want := range map[*pb.Command]pb.Reason{own: pb.Reason_REASON_UNSPECIFIED, others: pb.Reason_REASON_WRONG_KEY} {
+			p := &post{command: command}
+			s.preview(p, core.View())
+			if got := s.answer(t.Context(), p); pb.ReasonOf(got.Err) != want {
+				t.Errorf("got %+v, want %v", got, want)
+			}
+		}
+	})
+}

@@ -20,12 +20,17 @@ const (
 
 // answer returns a post's result, unless that calls a copy of one too late which has counted.
 func (s *Intake) answer(ctx context.Context, p *post) ledger.Result {
-	if pb.ReasonOf(p.result.Err) != pb.Reason_REASON_TOO_LATE {
-		return p.result
+	isLate := pb.ReasonOf(p.result.Err) == pb.Reason_REASON_TOO_LATE
+	// From version 6 on, the rules themselves pass the copy of a sealed claim. They do not ask who has signed it,
+	// and a replaced key that works on has the same root as its successor.
+	isCopy := p.result.Err == nil && !p.result.Changes
+	if claim := p.command.GetClaim(); claim != nil && (isLate || isCopy) {
+		if view := s.Core.View(); view.RepeatsSealedClaim(claim) {
+			return ledger.Result{Err: view.CheckClaimant(claim)}
+		}
 	}
-	// From version 6 on, the rules themselves say so.
-	if claim := p.command.GetClaim(); claim != nil && s.Core.View().RepeatsSealedClaim(claim) {
-		return ledger.Result{}
+	if !isLate {
+		return p.result
 	}
 	return s.answerIfSettled(ctx, p)
 }
