@@ -54,3 +54,4 @@ Six more failed for a reason. Three did not know format 7's fixtures, one looked
 
 - The fault check failed by chance, for [a fault of the product](bugs/a-replaced-key-repeated-a-sealed-claim.md) that takes a late post.
 - The planted bug `seal-is-a-members` was not caught, since a new guard also stops its test's false snapshot at an empty keeper. The test now also sends it to a keeper that has its floor.
+- `TestALostPayoutIsTakenAgainThoughItsAddressAndWithdrawalAreLostToo` failed every time. A late mend withheld the addresses of a debit that is redone, so its rows no longer equalled its receipt, and the command exited with 3. They now keep the receipt's addresses.

@@ -46,7 +46,14 @@ func (o Operator) DebitAsBefore(ctx context.Context, id string, rows []csvfile.A
 	if len(receipt) > 0 || direction < DebitCovered && slices.ContainsFunc(parts, part.leavesOut) {
 		return Transferred{}, ErrOtherReceipt
 	}
-	return o.giveParts(ctx, parts)
+	count, err := o.giveParts(ctx, parts)
+	// The rows that are carried out are the receipt's. One whose address this record must not show was still paid there.
+	for i := range min(len(count.Carried), len(paid.Rows)) {
+		if count.Carried[i].Address == withheldAddress {
+			count.Carried[i].Address = paid.Rows[i].Address
+		}
+	}
+	return count, err
 }
 
 func (p part) leavesOut() bool { return len(p.order.GetLeaveOut()) > 0 }
