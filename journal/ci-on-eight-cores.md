@@ -55,3 +55,11 @@ Six more failed for a reason. Three did not know format 7's fixtures, one looked
 - The fault check failed by chance, for [a fault of the product](bugs/a-replaced-key-repeated-a-sealed-claim.md) that takes a late post.
 - The planted bug `seal-is-a-members` was not caught, since a new guard also stops its test's false snapshot at an empty keeper. The test now also sends it to a keeper that has its floor.
 - `TestALostPayoutIsTakenAgainThoughItsAddressAndWithdrawalAreLostToo` failed every time. A late mend withheld the addresses of a debit that is redone, so its rows no longer equalled its receipt, and the command exited with 3. They now keep the receipt's addresses.
+
+## The second run on quiet cores
+
+`TestBrowserAgreesWithTheCommandsUnderClassesPoolsAndLeases` failed. Its first mend, of the words that it looks for, had not been run. Behind those words was a true fault of the fix of bug 139: `assay explain` priced a leased host's epoch by its excused weight, and the page by its faded one. Both now use `usualWeight`.
+
+A second run of `.ci/large` failed only in the faulty build `forger that leads`. No keeper logged a forgery, so the fault seems not to have struck. It had passed in the first run, and is not traced.
+
+Schedules with old rosters had no fork in 79,707. The three settings of four and six keepers passed 25,000 each. That of two keepers stopped at its third stall, after 4,707. Seeds 4380 and 4637 lack a second seal, as in the known issue of a pair. Seed 3202 is not traced.

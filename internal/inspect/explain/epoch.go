@@ -122,15 +122,19 @@ func losses(epoch *pb.Epoch, hosts iter.Seq2[*pb.HostRecord, error]) (t text, _ 
 	return t, nil
 }
 
+// usualWeight returns the weight for which a host is paid in full. Excused weight is left out unless
+// it is away: an import can give that, and says nothing of what the host scores.
+func usualWeight(p *pb.Payout) uint64 {
+	if p.GetExcused() && p.GetPace() == 0 {
+		return protocol.PaidWeight(p)
+	}
+	return p.GetWeight()
+}
+
 // shortfall returns by how much a settled epoch paid a host less than in full, and why. Full pay is for its weight, up to the most that it is known to score.
-// Excused weight is left out unless it is away: an import can give that, and says nothing of what the host scores.
 func shortfall(epoch *pb.Epoch, host *pb.HostRecord, most uint64) (cause string, lost uint64) {
 	p, epoch := host.GetPayout(), protocol.InClass(epoch, host.GetClass())
-	full, usual := p.GetEarned(), p.GetWeight()
-	if p.GetExcused() && p.GetPace() == 0 {
-		usual = protocol.PaidWeight(p)
-	}
-	usual = min(usual, most)
+	full, usual := p.GetEarned(), min(usualWeight(p), most)
 	// Weights that stand may be in another puzzle's units.
 	if epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
 		full = max(full, rateOf(epoch).Earned(usual))

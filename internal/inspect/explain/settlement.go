@@ -128,7 +128,7 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 		t.say("It lost no bond. With no accepted claim it was paid nothing, for work or for votes.")
 		// Weights that stand may be in another puzzle's units.
 		if host.GetClaim() == nil && epoch.GetTableRule() != pb.TableRule_TABLE_RULE_STANDS {
-			t.workShortfall(rate, pace, p.GetWeight())
+			t.workShortfall(rate, pace, usualWeight(p))
 		}
 		return
 	}
@@ -171,7 +171,7 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 	if p.GetReward() < due {
 		t.say("The network's funds are at their limit, so it was paid only %d.", p.GetReward())
 	}
-	t.workShortfall(rate, pace, p.GetWeight())
+	t.workShortfall(rate, pace, usualWeight(p))
 }
 
 func (t *text) workShortfall(rate protocol.Rate, pace, weight uint64) {
