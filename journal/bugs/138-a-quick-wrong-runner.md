@@ -17,9 +17,11 @@
 
 None of these was built.
 
-**Cost.** Nothing without runners. With them, a keeper that is up but hangs costs its stand-ins the module's time for its stripe, for half the validation window at most. After that their runners count again, so a sound keeper with a longer backlog can still be outrun. Secret samples bound that gain. A checker of version 7 ignores the new field `in_module`.
+**Cost.** Nothing without runners. With them, a keeper that is up but hangs costs its stand-ins the module's time for its stripe, which can make the epoch late until that keeper is stopped. A checker of version 7 ignores the new field `in_module`.
 
-**Tests.** `TestKeepersWithAWrongRunnerDoNotOutrunASoundOne` plays two to five wrong runners, at 1 ms and 1 s a unit: all eight fail without the fix. `TestARunnersWordIsNotEnoughForASampleThatMustRunInTheModule` has a real module. `TestRunnersStandInAtOnceForAKeeperThatIsDown` and `TestAKeeperThatHangsKeepsRunnersOutForHalfTheWindowAtMost` test the other way.
+**Tests.** `TestKeepersWithAWrongRunnerDoNotOutrunASoundOne` plays two to five wrong runners, at 1 ms and 1 s a unit: all eight fail without the fix. `TestARunnersWordIsNotEnoughForASampleThatMustRunInTheModule` has a real module. `TestRunnersStandInAtOnceForAKeeperThatIsDown` and `TestKeepersStandInForOneThatHangsWithoutTheirRunners` test the other way.
+
+**The first fix had a hole.** To spare a late epoch, runners counted again after half the validation window. A tester, which is a model, saw that a backlog of that length is just what a bad day brings. `TestKeepersWithAWrongRunnerDoNotOutrunASoundOneLateInTheWindow` then paid a claim with 124 wrong samples. The bound is gone, with the test that asserted it: a fault may cost time, but not a right answer.
 
 **The case itself** passed with units of 0.4 s, where the fakes were rejected after 25 and 28 s. With 0.8 s it got no outcome in its 70 s, on busy cores: every keeper had named another wrong sample, and ran both bonded samples again before it seconded one. They now run once for a claim (`TestAKeeperRunsTheBondedSamplesOnceForAllOfAClaimsWrongOnes`). Its next play, again on busy cores, still got no outcome in time. On 32 idle cores, fakes were rejected after 21 and 28 s with 0.8 s, and after 13 s with 0.4 s, and the control passed. There 89479f2f upheld one.
 

@@ -60,11 +60,8 @@ func (p *classPlanner) share(view *ledger.View, live []uint64, index uint32, cov
 
 // inPlaceOfLive returns the samples of a claim that belong to other keepers that are up, and may be at work on them. Any two keepers
 // cover a sample, so two with a quick but wrong runner would cover all before a sound one had confirmed its doubt. A stand-in
-// therefore runs these in the module. A keeper that hangs must not make the epoch late, so that ends after half the window.
-func (p *classPlanner) inPlaceOfLive(view *ledger.View, live []uint64, index uint32, waited time.Duration) (samples vote.Samples) {
-	if waited >= p.epoch.longestTurn() {
-		return samples
-	}
+// therefore runs these in the module, however late it is.
+func (p *classPlanner) inPlaceOfLive(view *ledger.View, live []uint64, index uint32) (samples vote.Samples) {
 	keepers := view.Roster().GetKeepers()
 	for place, k := range keepers {
 		if k.GetId() != p.config.Keeper && slices.Contains(live, k.GetId()) {

@@ -75,6 +75,25 @@ func TestKeepersWithAWrongRunnerDoNotOutrunASoundOne(t *testing.T) {
 	}
 }
 
+// All keepers have a backlog for most of the window, and the two with a wrong runner get through theirs first.
+func TestKeepersWithAWrongRunnerDoNotOutrunASoundOneLateInTheWindow(t *testing.T) {
+	testmode.Full(t)
+	w, claim := withNoVotes(t, vote.Spot().Union(vote.UnbondedSpot()).Complement())
+	for w.now < longestQuiet-ms {
+		w.step()
+	}
+	for i, k := range w.keepers {
+		k.freeAt = 55 * time.Second
+		if e := k.classes[0].epoch; i < 2 {
+			e.checker, k.freeAt = wrongRunner{e.checker, w}, 50*time.Second
+		}
+	}
+	w.wantFinalBy(time.Minute)
+	if w.Open().Finding(claim) == nil {
+		t.Errorf("the claim has passed: {%v}", w.counts())
+	}
+}
+
 // countingBonded counts the bonded samples that a keeper runs.
 type countingBonded struct {
 	checker
@@ -112,14 +131,15 @@ func TestRunnersStandInAtOnceForAKeeperThatIsDown(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatHangsKeepsRunnersOutForHalfTheWindowAtMost(t *testing.T) {
+func TestKeepersStandInForOneThatHangsWithoutTheirRunners(t *testing.T) {
 	w, claim := withNoVotes(t, vote.Samples{})
-	p, live := w.keepers[1].classes[0], w.momentOf(w.keepers[1]).Live
-	others := vote.Stripe(claim, 1, len(w.keepers)).Complement()
-	if got := p.inPlaceOfLive(w.Open(), live, claim, p.epoch.window/2-ms); got != others {
-		t.Errorf("before that, %d samples run in the module, and others own %d", got.Len(), others.Len())
+	w.keepers[0].hung = true
+	w.wantFinalBy(longestWait + 4*takeover)
+	var inModule vote.Samples
+	for _, r := range w.ran {
+		inModule = inModule.Union(r.samples.Within(r.inModule))
 	}
-	if got := p.inPlaceOfLive(w.Open(), live, claim, p.epoch.window/2); !got.Empty() {
-		t.Errorf("after that, %d samples run in the module", got.Len())
+	if want := vote.Stripe(claim, 0, len(w.keepers)); inModule != want {
+		t.Errorf("%d samples ran in the module, and the keeper that hangs owns %d", inModule.Len(), want.Len())
 	}
 }

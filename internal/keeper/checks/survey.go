@@ -188,7 +188,7 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	if left == (overdue{}) {
 		return
 	}
-	inModule := p.inPlaceOfLive(view, now.Live, index, waited)
+	inModule := p.inPlaceOfLive(view, now.Live, index)
 	e.enqueue(task{claim: index, kind: takenOver, due: t.due, samples: left.next, inModule: inModule})
 	e.enqueue(task{claim: index, kind: takenOverLater, due: t.due, samples: left.later, inModule: inModule})
 }
