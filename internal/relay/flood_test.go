@@ -27,7 +27,7 @@ type holdingKeeper struct {
 }
 
 func (k holdingKeeper) Forward(ctx context.Context, _ *pb.ForwardRequest, _ *connect.ServerStream[pb.ForwardResponse]) error {
-	serve.RecognizeRelay(ctx)
+	serve.RecognizeRelay(ctx, [32]byte{})
 	select {
 	case k.held <- struct{}{}:
 	case <-ctx.Done():

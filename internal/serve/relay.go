@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/dial"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
@@ -31,10 +32,10 @@ func RelayLimits() map[string]*Limits {
 	}
 }
 
-// RecognizeRelay says that a call carried a listed relay's token. Its connection then has the room and cores of many hosts.
-func RecognizeRelay(ctx context.Context) {
+// RecognizeRelay says that a call carried a listed relay's token, which has some hash. Its connection then has the room and cores of many hosts.
+func RecognizeRelay(ctx context.Context, tokenHash admit.Key) {
 	if c := callOf(ctx); c != nil {
-		c.connection.client.RecognizeRelay()
+		c.connection.client.RecognizeRelay(tokenHash)
 		c.connection.isRelays.Do(func() { dial.RepeatSoon(c.connection.Conn) })
 	}
 }

@@ -175,6 +175,6 @@ func (s *Service) CheckListed(ctx context.Context, token []byte) error {
 	if !slices.ContainsFunc(s.list.Load().GetRelays(), func(r *pb.Relay) bool { return slices.Equal(r.GetTokenHash(), hash[:]) }) {
 		return pb.Refuse(pb.Reason_REASON_BAD_SIGNATURE, "the operator does not list this relay")
 	}
-	serve.RecognizeRelay(ctx)
+	serve.RecognizeRelay(ctx, hash)
 	return nil
 }

@@ -10,9 +10,6 @@ import (
 // coreShare is the part of all cores that one address may keep busy, and so may each known key.
 const coreShare = 1.0 / 8
 
-// Key is a host's or the operator's public key.
-type Key = [32]byte
-
 // Client is one connection. It is a stranger's until a known key has signed a post on it.
 type Client struct {
 	memory  *Memory
@@ -22,13 +19,15 @@ type Client struct {
 	throttle *throttle
 	// usage is its part of the work that its address has been charged.
 	usage usage
+	// asStranger is the work that it has caused as a stranger.
+	asStranger tab
 	// known is how many keys have it as their latest connection.
 	known atomic.Int64
 	// relay is set on a relay's connection, whose share does not depend on the keys that post through it.
 	relay atomic.Bool
 
 	// The memory's lock guards the rest.
-	keys   map[Key]struct{}
+	shares map[Key]*share
 	held   [pools]int64
 	closed bool
 }
@@ -65,10 +64,10 @@ func (c *Client) Close() {
 	if c.closed {
 		return
 	}
-	for key := range c.keys {
-		delete(m.byKey, key)
+	for _, s := range c.shares {
+		m.disconnect(s)
 	}
-	c.closed, c.keys = true, nil
+	c.closed, c.shares = true, nil
 	m.leave(c.address)
 }
 
@@ -91,48 +90,32 @@ func (m *Memory) leave(a *address) {
 	}
 }
 
-// Recognize moves a known key's room and cores to this connection, on which a post with its signature has come.
-func (c *Client) Recognize(key Key) {
-	if c.relay.Load() {
-		return
-	}
-	m := c.memory
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	last := m.byKey[key]
-	if last == c || c.closed {
-		return
-	}
-	if last != nil {
-		delete(last.keys, key)
-		last.known.Add(-1)
-	}
-	if c.keys == nil {
-		c.keys = map[Key]struct{}{}
-	}
-	m.byKey[key], c.keys[key] = c, struct{}{}
-	c.known.Add(1)
-}
-
-// KnownKeys returns how many keys have an open connection.
-func (m *Memory) KnownKeys() int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return len(m.byKey)
-}
-
 // Charge counts work that the server has done for the client.
 func (c *Client) Charge(work time.Duration) {
 	if keys := c.known.Load(); keys > 0 {
 		c.throttle.charge(work, float64(keys)*c.memory.cores)
 		return
 	}
+	c.asStranger.add(work)
 	c.address.throttle.turns.add(&c.usage, work)
 	c.memory.chargeStranger(c.address, work)
 }
 
-// Wait returns once the client is within its share of the cores.
-func (c *Client) Wait(ctx context.Context) error { return c.pacer().wait(ctx, &c.usage, c.Charge) }
+// Wait returns once the client is within its share of the cores. A new stranger may also go on if a core is idle.
+func (c *Client) Wait(ctx context.Context) error {
+	if c.Known() {
+		return c.waitForShare(ctx)
+	}
+	unpaid := c.asStranger.takeUnpaid()
+	if !c.asStranger.isNew() || !c.InDebt() {
+		return c.waitForShare(ctx)
+	}
+	return c.waitForShareOrIdleCore(ctx, unpaid)
+}
+
+func (c *Client) waitForShare(ctx context.Context) error {
+	return c.pacer().wait(ctx, &c.usage, c.Charge)
+}
 
 // InDebt reports whether Wait would wait.
 func (c *Client) InDebt() bool { return c.pacer().debt() > 0 }

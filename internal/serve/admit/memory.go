@@ -13,7 +13,7 @@ type Pool int
 const (
 	// FirstCalls gives every connection a little room, so that a host can call before it is known.
 	FirstCalls Pool = iota
-	// KnownHosts gives a connection room for each known key that has signed on it.
+	// KnownHosts has room for each known key, which the key's latest connection may use.
 	KnownHosts
 	// Shared takes all other calls.
 	Shared
@@ -62,12 +62,17 @@ type Memory struct {
 	addressCount atomic.Int64
 	// strangersWork is all that it has been charged, in nanoseconds.
 	strangersWork atomic.Int64
+	idle          idleCores
 
 	mu         sync.Mutex
 	size, used [pools]int64
 	holds      list.List
 	addresses  map[string]*address
-	byKey      map[Key]*Client
+	// byKey has the shares of known keys, and connectedKeys counts those with an open connection.
+	byKey         map[Key]*share
+	connectedKeys int
+	// byRelay has the shares of relays.
+	byRelay map[Key]*share
 }
 
 // Hold is one call's part of a Memory.
@@ -78,13 +83,18 @@ type Hold struct {
 	ClientWait
 
 	// The memory's lock guards the rest.
-	held  [pools]int64
+	held [pools]int64
+	// drawn says whose shares its part of KnownHosts is from.
+	drawn []draw
 	place *list.Element
 }
 
 // NewMemory returns a memory with nothing taken.
 func NewMemory(capacity int64) *Memory {
-	m := &Memory{cores: coresOfOneAddress(), strangers: new(throttle), addresses: map[string]*address{}, byKey: map[Key]*Client{}}
+	m := &Memory{
+		cores: coresOfOneAddress(), strangers: new(throttle), idle: idleCores{exist: hasIdleCore},
+		addresses: map[string]*address{}, byKey: map[Key]*share{}, byRelay: map[Key]*share{},
+	}
 	m.Resize(capacity)
 	return m
 }
@@ -154,6 +164,9 @@ func (h *Hold) take(pool Pool, bytes int64) bool {
 		pool == KnownHosts && h.forStrangers && !c.hasSpareRoom(bytes):
 		return false
 	}
+	if pool == KnownHosts && !h.draw(bytes) {
+		return false
+	}
 	if h.place == nil {
 		h.place = m.holds.PushBack(h)
 		c.address.users++
@@ -193,6 +206,7 @@ func (h *Hold) Release() {
 	for pool := range pools {
 		h.add(pool, -h.held[pool])
 	}
+	h.returnDrawn()
 	if h.client.address.largest == h {
 		h.client.address.largest = nil
 	}

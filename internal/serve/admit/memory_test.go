@@ -74,10 +74,17 @@ func TestNoNumberOfStrangersTakesAKnownKeysRoom(t *testing.T) {
 		t.Fatalf("strangers hold %d bytes, and left %d calls", m.Used(), got)
 	}
 	first.Recognize(Key{1})
-	if got := len(fill(first)); got != keyRoom/call {
-		t.Errorf("a known key got %d calls", got)
+	holds := fill(first)
+	if len(holds) != keyRoom/call {
+		t.Errorf("a known key got %d calls", len(holds))
 	}
 	second.Recognize(Key{1})
+	if got := len(fill(second)); got != 0 {
+		t.Errorf("a key whose room is taken got %d more calls on another connection", got)
+	}
+	for _, h := range holds {
+		h.Release()
+	}
 	if first.known.Load() != 0 || len(fill(second)) != keyRoom/call {
 		t.Error("a key's room did not move to its latest connection")
 	}
@@ -175,6 +182,7 @@ func TestAnAddressGetsItsShareOfTheCoresHoweverManyConnectionsItOpens(t *testing
 		const work, span = time.Millisecond, 10 * time.Second
 		m, end := NewMemory(capacity), time.Now().Add(span)
 		m.cores = 0.5
+		m.idle.exist = func() bool { return false }
 		var calls atomic.Int64
 		var flood sync.WaitGroup
 		for range 100 {

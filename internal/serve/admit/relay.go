@@ -1,13 +1,24 @@
 package admit
 
-// relayKeys is how many known keys' room and cores a relay's connection has.
-const relayKeys = 128
+// A relay's connection has the room and cores of relayKeys known keys. All of its connections together have the room of relayConnections.
+const relayKeys, relayConnections = 128, 3
 
-// RecognizeRelay says that the connection is a listed relay's. Further calls do nothing.
-func (c *Client) RecognizeRelay() {
-	if !c.relay.Swap(true) {
-		c.known.Add(relayKeys)
+// RecognizeRelay says that the connection is that of the listed relay whose token has some hash. Further calls do nothing.
+func (c *Client) RecognizeRelay(tokenHash Key) {
+	if c.relay.Load() {
+		return
 	}
+	m := c.memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if c.relay.Swap(true) {
+		return
+	}
+	if m.byRelay[tokenHash] == nil {
+		m.byRelay[tokenHash] = &share{free: relayConnections * relayKeys * keyRoom}
+	}
+	c.addShare(tokenHash, m.byRelay[tokenHash])
+	c.known.Add(relayKeys)
 }
 
 // Known reports whether the connection is a known key's, or a relay's.

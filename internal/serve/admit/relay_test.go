@@ -9,7 +9,7 @@ func TestStrangersBehindAnyNumberOfRelaysLeaveHalfOfTheKnownHostsPool(t *testing
 	m := NewMemory(capacity)
 	for i := range 16 {
 		relay := m.Connect(fmt.Sprint("relay-", i), nil)
-		relay.RecognizeRelay()
+		relay.RecognizeRelay(Key{byte(i)})
 		for grew := true; grew; {
 			h := relay.NewHold()
 			h.ForStrangers()

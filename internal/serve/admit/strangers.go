@@ -19,6 +19,12 @@ func (m *Memory) chargeStranger(a *address, work time.Duration) {
 	m.strangersWork.Add(int64(work))
 }
 
+// refundStranger takes back work that an idle core has paid for.
+func (m *Memory) refundStranger(a *address, work time.Duration) {
+	a.throttle.refund(work)
+	m.strangers.refund(work)
+}
+
 // StrangersWork returns all the work that strangers have been charged for.
 func (m *Memory) StrangersWork() time.Duration { return time.Duration(m.strangersWork.Load()) }
 

@@ -42,6 +42,27 @@ func (t *throttle) charge(work time.Duration, cores float64) {
 	t.paidUntil = t.paidUntil.Add(time.Duration(float64(work) / cores))
 }
 
+// refund takes back work that has been charged, as far as it is still owed.
+func (t *throttle) refund(work time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if debt := time.Until(t.paidUntil); debt > 0 {
+		t.paidUntil = t.paidUntil.Add(-min(time.Duration(float64(work)/t.cores), debt))
+	}
+}
+
+// inherit leaves it with no less debt, and no more saved up, than another has.
+func (t *throttle) inherit(other *throttle) {
+	other.mu.Lock()
+	paidUntil, cores := other.paidUntil, other.cores
+	other.mu.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if paidUntil.After(t.paidUntil) {
+		t.paidUntil, t.cores = paidUntil, cores
+	}
+}
+
 func (t *throttle) debt() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
