@@ -18,8 +18,6 @@ const (
 	callDelay = 500 * time.Millisecond
 	// secondCheckers is how many slots of a second committee check each listed sample.
 	secondCheckers = committee.SecondSlots * vote.SecondWindow / puzzle.Samples
-	// mostCalled bounds the claims of one command.
-	mostCalled = 1 << 17
 	// The first call waits no longer once the claims that still get votes are one for every stragglerShare that do not.
 	stragglerShare = 10
 	// Keepers call every claim if committees are this many times as fast. That costs at most half as long again as the best split.
@@ -103,12 +101,11 @@ func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 		return
 	}
 	votesAreIn := calls.called == 0 && len(calls.voting)*stragglerShare <= len(calls.gaps)
-	if !votesAreIn && now.Now-calls.gatheringSince < firstRound/2 && len(claims) < mostCalled {
+	if !votesAreIn && now.Now-calls.gatheringSince < firstRound/2 {
 		return
 	}
 	if all && votesAreIn {
 		claims = append(claims, p.stragglers(view)...)
-		claims = claims[:min(len(claims), mostCalled)]
 	}
 	// A call that no other keeper has matched changes nothing the second time.
 	command := &pb.Command{Kind: &pb.Command_Call{Call: &pb.Call{Epoch: view.Number(), Keeper: p.config.Keeper, Claims: claims}}}
@@ -154,7 +151,7 @@ func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration, liveKe
 			continue
 		}
 		keeperTime, committeeTime = keeperTime-keeperCost*float64(g.own), committeeTime+committeeCost*float64(g.own)
-		if committeeTime > keeperTime && !all || len(claims) == mostCalled {
+		if committeeTime > keeperTime && !all {
 			break
 		}
 		claims, spared = append(claims, g.claim), spared+keeperCost*float64(g.own)

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/testmode"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
@@ -244,5 +245,24 @@ func TestFreeKeepersTakeOverWhileSecondVotesPourIn(t *testing.T) {
 	takesOver := func(r run) bool { return r.kind >= takenOver && from+20*ms < r.at }
 	if !slices.ContainsFunc(w.ran, takesOver) {
 		t.Errorf("no sample was taken over among the votes: {%v}", w.counts())
+	}
+}
+
+func TestOneCallHasAllClaimsOfTheLargestEpoch(t *testing.T) {
+	const claims = protocol.MaxClaims
+	e := &epoch{workers: 8, sampleTime: ms, voted: claims, votes: 96 * claims, voteTimes: 96 * claims * float64(10*time.Second)}
+	e.timed.add(ms, 1)
+	e.timed.add(ms, 1)
+	for claim := range uint32(claims) {
+		e.calls.gaps = append(e.calls.gaps, gap{claim: claim, listed: 100, own: 25})
+	}
+	called, _ := e.worthCalling(new(pb.Counts), 20*time.Second, 4)
+	if len(called) != claims {
+		t.Fatalf("it calls %d of %d claims", len(called), claims)
+	}
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{1}})
+	// Keepers must take an entry of that size, though this epoch has no such claims.
+	if result := n.Log(&pb.Command{Kind: &pb.Command_Call{Call: &pb.Call{Epoch: 1, Keeper: 1, Claims: called}}})[0]; pb.ReasonOf(result.Err) == pb.Reason_REASON_MALFORMED {
+		t.Error(result.Err)
 	}
 }
