@@ -81,7 +81,7 @@ func (k *Keeper) openServices(relays *pb.RelayList) error {
 	k.uplink = uplink.New(uplink.Config{
 		ID: k.ID(), Network: k.config.Network, Signer: k.signer, Relays: relays, Data: k.config.Data,
 		Latest: k.latest, Health: k.health, Peers: k.peers.Client(), Now: k.replica.Now, Logger: k.log,
-		Posts: k.intake, HoldNotes: k.core.HoldNotes, Polls: poller, Record: record, Proofs: proofs, Operator: operator, NextFacts: reader.NextFacts,
+		Posts: k.intake, View: k.core.View, HoldNotes: k.core.HoldNotes, Polls: poller, Record: record, Proofs: proofs, Operator: operator, NextFacts: reader.NextFacts,
 	})
 	poller.Witness = k.uplink.Witness
 	poller.RelaysAfter, k.health.CheckRelays = k.uplink.RelaysAfter, k.uplink.CheckCurrent

@@ -52,6 +52,25 @@ func (v *View) previewBallot(posted *pb.Ballot) Result {
 	return resultOf(v.courtView().PreviewBallot(posted, validator.Row))
 }
 
+// VoteAllowance returns how many votes of a ballot's validator and round a keeper may log before it needs each to be useful.
+// This View's preview must have passed the ballot.
+func (v *View) VoteAllowance(posted *pb.Ballot) (int, error) {
+	validator, err := v.casterOf(posted)
+	if err != nil {
+		return 0, err
+	}
+	return v.courtView().Allowance(posted.GetRound(), validator.Row), nil
+}
+
+// NeedUsefulVotes refuses a ballot that would be logged although some of its votes are of no use.
+func (v *View) NeedUsefulVotes(posted *pb.Ballot) error {
+	validator, err := v.casterOf(posted)
+	if err != nil {
+		return err
+	}
+	return v.courtView().NeedUsefulVotes(posted, validator.Row)
+}
+
 func resultOf(a court.Answer) Result {
 	return Result{Err: a.Err, Changes: a.Changes, Receipt: a.Receipt}
 }

@@ -86,6 +86,8 @@ type Intake struct {
 	Config
 	queue    *admit.Queue[*post]
 	underWay quotas
+	copies   copies
+	votes    loggedVotes
 	// readers bounds the ballots of settled epochs that are looked up at once.
 	readers *admit.Gate
 	distant *distantBallots
@@ -196,11 +198,23 @@ func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.Vie
 		finish()
 		return
 	}
-	s.Core.Submit(verified, func(result ledger.Result) {
-		lastApplied.Store(s.Core.View().Index())
+	answerAll, isFirst := s.copies.join(p, func(result ledger.Result) {
 		s.underWay.giveBack(who)
 		p.result = result
 		finish()
+	})
+	if !isFirst {
+		return
+	}
+	landed, err := s.chargeVotes(p, previewed)
+	if err != nil {
+		answerAll(ledger.Result{Err: err})
+		return
+	}
+	s.Core.Submit(verified, func(result ledger.Result) {
+		lastApplied.Store(s.Core.View().Index())
+		landed(result)
+		answerAll(result)
 	})
 }
 

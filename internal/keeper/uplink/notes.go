@@ -89,34 +89,38 @@ func (s *Service) takeBatch(ctx context.Context, body *bufio.Reader) error {
 	return err
 }
 
-// SpreadNotes holds notes that hosts have sent here, and passes them to every other keeper, as a relay would.
+// SpreadNotes holds notes that hosts have sent here, and passes those that could count to every other keeper.
 func (s *Service) SpreadNotes(claims []*pb.Claim) {
 	now := s.Now()
-	if s.passOn(claims, s.Latest.State().Roster.GetKeepers()) {
-		s.HoldNotes(now, claims)
+	if _, near := untilSeal(s.Latest.State().Epoch, now); !near {
+		return
 	}
+	s.passOn(s.sieve.Sift(s.View(), claims), s.Latest.State().Roster.GetKeepers())
+	s.HoldNotes(now, claims)
 }
 
-// passOn sends notes to the others among some keepers, and reports whether the seal is near enough for that.
-func (s *Service) passOn(claims []*pb.Claim, keepers []*pb.Keeper) (near bool) {
+// untilSeal returns the time that is left of an epoch's work, and whether that is little enough for notes.
+func untilSeal(e *pb.Epoch, now int64) (left time.Duration, near bool) {
+	left = time.Duration(e.GetSealAt()-now) * time.Millisecond
+	return left, e.GetPhase() == pb.Phase_PHASE_WORK && left >= 0 && left <= notesWindow
+}
+
+// passOn sends notes to the others among some keepers, if the seal is near.
+func (s *Service) passOn(claims []*pb.Claim, keepers []*pb.Keeper) {
 	e := s.Latest.State().Epoch
-	untilSeal := time.Duration(e.GetSealAt()-s.Now()) * time.Millisecond
-	if e.GetPhase() != pb.Phase_PHASE_WORK || untilSeal < 0 || untilSeal > notesWindow {
-		return false
-	}
+	left, near := untilSeal(e, s.Now())
 	others := protocol.KeepersNotIn(keepers, []*pb.Keeper{{Id: s.ID}})
-	if len(others) == 0 {
-		return true
+	if !near || len(others) == 0 || len(claims) == 0 {
+		return
 	}
 	var batch bytes.Buffer
 	_, _ = protodelim.MarshalTo(&batch, &pb.PassNotesRequest{Claims: claims}) // it was decoded, so it can be encoded
 	for _, k := range others {
 		select {
-		case s.uploadTo(k.GetId(), e.GetSealAt(), untilSeal).batches <- batch.Bytes():
+		case s.uploadTo(k.GetId(), e.GetSealAt(), left).batches <- batch.Bytes():
 		default:
 		}
 	}
-	return true
 }
 
 // noteUploads are the requests that carry notes to the other keepers until one seal_at.

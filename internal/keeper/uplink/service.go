@@ -11,8 +11,10 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/health"
 	"kestrelgrid.example/assay/internal/keeper/latest"
+	"kestrelgrid.example/assay/internal/keeper/notes"
 	"kestrelgrid.example/assay/internal/keeper/polls"
 	"kestrelgrid.example/assay/internal/keeper/posts"
+	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/serve"
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/setup/keys"
@@ -39,7 +41,8 @@ type Config struct {
 	// Now returns record time.
 	Now    func() int64
 	Logger *slog.Logger
-	// HoldNotes is that of the core.
+	// View and HoldNotes are those of the core.
+	View      func() *ledger.View
 	HoldNotes func(now int64, claims []*pb.Claim) (checked int)
 
 	// These answer the questions that relays pass on.
@@ -71,6 +74,7 @@ type Service struct {
 	carrying, answering *admit.Gate
 	// takingNotes bounds the batches of notes that it takes from other keepers at once.
 	takingNotes *admit.Gate
+	sieve       notes.Sieve
 	uploads     noteUploads
 	witnessing  witnessing
 }
@@ -80,6 +84,7 @@ func New(config Config) *Service {
 	s := &Service{Config: config, unseal: envelope.Unsealer(config.Signer.Network, keys.CeremonyIdentity(config.Signer.Key))}
 	s.carrying, s.answering = admit.NewGate(maxCarried), admit.NewGate(maxCarried)
 	s.takingNotes = admit.NewGate(checkedBatches)
+	s.sieve.Keeper = config.ID
 	s.lookUps = s.lookUpsByProcedure()
 	s.list.Store(config.Relays)
 	s.load()

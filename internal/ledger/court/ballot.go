@@ -258,12 +258,30 @@ func (s *View) PreviewBallot(posted *pb.Ballot, row int32) Answer {
 	if err != nil {
 		return Answer{Err: err}
 	}
+	return s.preview(b, s.voters[b.row].junk.Load() > protocol.MaxVotes)
+}
+
+// NeedUsefulVotes refuses a ballot that would be logged although some of its votes are of no use.
+func (s *View) NeedUsefulVotes(posted *pb.Ballot, row int32) error {
+	b, err := s.readBallot(posted, row)
+	if err != nil {
+		return err
+	}
+	return s.preview(b, true).Err
+}
+
+// Allowance returns how many of a validator's votes in a round are worth logging unseen: each slot's,
+// a second in place of one that a damaged brief has spoilt, and as many refused ones as the record notes.
+func (s *View) Allowance(round uint32, row int32) int {
+	return 2*int(s.rounds[round-1].Holding(s.table.Seat(int(row))).Len()) + maxRefusedVotes
+}
+
+// preview judges a ballot. Unless its validator is limited, one vote that counts is reason enough to log it.
+func (s *View) preview(b *Ballot, limited bool) Answer {
 	if receipt := s.firstReceipt(b); receipt != nil {
 		return Answer{Receipt: receipt}
 	}
 	s.fetchSealed(b)
-	// For a validator in good standing, one vote that counts is reason enough.
-	limited := s.voters[b.row].junk.Load() > protocol.MaxVotes
 	for i := range b.fates {
 		b.fates[i] = s.fateBySeal(b, b.place(i))
 		if b.fates[i] == pb.Fate_FATE_COUNTED {
