@@ -160,6 +160,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [A proof in the browser](a-proof-in-the-browser.md) | A pairing of our own makes the first proof three to four times as fast as the library's. |
 | [Reading without a lock](ledger-views.md) | Readers get a view over set-only bits, and never hold up the log. |
 | [One memory limit](one-memory-limit.md) | A call counts until its stream closes, and known keys bring room to their connection. |
+| [Idle cores](idle-cores.md) | New connections may use cores that nothing else wants, by the scheduler's own queue. |
 | [The keeper sets the pace](pacing.md) | One queue, whose window follows what finishes: 93% of capacity at four times the load, against 55%. |
 | [Relays](relays.md) | One signed tree for each batch of answers, sealed openings, and briefs that cannot be withheld. |
 | [The timing rules in full](tuning.md) | What a call is charged, when a keeper lags, and when a client or relay moves. |

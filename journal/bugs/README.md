@@ -483,3 +483,6 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 139 | [Figures were wrong](139-figures-are-wrong.md) |
 | 143, 148 | [A flooded log, PowerShell's files and a buffering proxy](three-small-faults.md) |
 | new | [A replaced key was told that its claim had counted](a-replaced-key-repeated-a-sealed-claim.md) |
+| 142 | [Restarted relays throttled their own hosts](142-relays-throttled-their-hosts.md) |
+| 143 | [Hosts' costs were charged to connections, or to nobody](143b-costs-by-key.md) |
+| 145 | [Claims past 131,072 waited for a second call](145b-a-call-had-a-ceiling.md) |
