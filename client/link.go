@@ -316,7 +316,9 @@ func (l *link) handshake(ctx context.Context, dial *pendingDial) (framed *frames
 		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter, MaxReadFrameSize: maxFrame},
 	}
 	if !l.cluster.noProxy {
-		transport.Proxy = http.ProxyFromEnvironment
+		if err := useProxy(transport, l.address); err != nil {
+			return nil, nil, err
+		}
 	}
 	transport.Protocols.SetHTTP1(true)
 	transport.Protocols.SetHTTP2(true)

@@ -5,6 +5,7 @@ import { NodeService } from "../verifier/gen/assay/v1/api_pb.js";
 import { OperatorService } from "../verifier/gen/assay/v1/operator_pb.js";
 import { OrderSchema } from "../verifier/gen/assay/v1/record_pb.js";
 import { readNetwork } from "../verifier/src/export.js";
+import { same } from "../verifier/src/frame.js";
 import { orderHash } from "../verifier/src/hashes.js";
 import { networkOption, parseCount, run } from "./cli.js";
 import { Keepers } from "./keepers.js";
@@ -23,16 +24,17 @@ await run(async () => {
   const [host = "", amount = ""] = positionals;
   if (!values.id || positionals.length !== 2 || !/^[0-9a-f]{64}$/i.test(host)) throw new Error(USAGE);
   const transfers = [{ host: Buffer.from(host, "hex"), credit: parseCount("the amount", amount) }];
-  const keepers = new Keepers(await readNetwork(values.network));
+  const network = await readNetwork(values.network);
+  const keepers = new Keepers(network);
   const operator = await readKey(values["operator-key"]);
 
   const signal = AbortSignal.timeout(PATIENCE_MS);
   try {
-    const { epoch, index, roster } = await keepers.call(OperatorService.method.getSettings, {}, { signal });
+    const { epoch, index } = await keepers.call(OperatorService.method.getSettings, {}, { signal });
     // The settings lack the roster's certificate, without which it is not followed.
     keepers.learn(await keepers.call(NodeService.method.watch, keepers.known, { signal }));
-    // An order names its signer once the operator's first key has been replaced.
-    const signer = roster?.successions.at(-1)?.key;
+    // An order names its signer, unless that is the operator's first key.
+    const signer = same(operator.public, network.operatorKey) ? undefined : operator.public;
     const order = create(OrderSchema, { id: values.id, epoch: epoch?.number, seenIndex: index, transfers, signer });
     order.signature = operator.sign(orderHash(keepers.networkId, order));
     const { repeated } = await keepers.call(NodeService.method.postOrder, { order }, { signal });

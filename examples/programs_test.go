@@ -276,6 +276,17 @@ func (m *market) replace(leave, join uint64) {
 	m.Stop(leave)
 }
 
+func TestTheCreditExampleWorksWithAGrantedKey(t *testing.T) {
+	m := newMarket(t)
+	file := filepath.Join(t.TempDir(), "deposits.key")
+	terms := &pb.Grant{Rights: []pb.Right{pb.Right_RIGHT_DEPOSIT}, Limit: credit}
+	get(0, m.AsOperator().Grant(t.Context(), terms, signing.AtHand(get(keys.Generate(file)))))
+	m.run(m.example("credit", "--operator-key", file, "--id", "invoice-1", m.key, fmt.Sprint(credit)))
+	if balance := m.account().GetBalance(); balance != credit {
+		t.Errorf("the balance is %d, want %d", balance, credit)
+	}
+}
+
 // replaceOperatorKey puts a new key in force, and repeats the first credit with it.
 func (m *market) replaceOperatorKey() {
 	file := filepath.Join(m.t.TempDir(), "operator.key")

@@ -84,6 +84,14 @@ func TestRenewalReachesAKeeperThatIsLeaving(t *testing.T) {
 	}
 }
 
+func TestRenewalNamesANewKeeperThatHasYetToStart(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 3})
+	c.Change(3, 4)
+	expectOn(t, c, keepersCommand(), exitUnavailable, "keeper 4", "renew")
+}
+
 func TestAKeeperThatWasDealtItsKeysCanHaveItsCertificateRepaired(t *testing.T) {
 	t.Parallel()
 	layout, address := setup.Layout(t.TempDir()), reservedAddress(t)

@@ -104,6 +104,33 @@ func TestCheckersWorkThroughAChangeOfModuleAndAKeepersWipeAndReplacement(t *test
 	wantWork("for the new keeper", 4, runChecker(t, addChecker(t, c, 4), sound))
 }
 
+// A runner that was too slow in its trial is given up for one epoch, and started again when the next one's puzzles come.
+func TestACheckerTriesItsEnginesAnewInEachEpoch(t *testing.T) {
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 1})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	said := &linesWith{words: "serves its keeper"}
+	config := checkers.Config{Key: addChecker(t, c, 1), Cores: 1, Memory: 1 << 30, Compute: (*vote.Checker).Run, Logger: slog.New(slog.NewTextHandler(said, nil))}
+	running.Go(func() { get(0, checkers.Run(t.Context(), config)) })
+	awaitCheckers(c, 1, 1)
+	playWithNoVotes(t, c)
+	c.Until("the checker has prepared for the second epoch", func() bool { return said.count.Load() > 1 })
+}
+
+// linesWith counts the lines of a log that have some words.
+type linesWith struct {
+	words string
+	count atomic.Int32
+}
+
+func (l *linesWith) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), l.words) {
+		l.count.Add(1)
+	}
+	return len(line), nil
+}
+
 func TestAWrongCheckerFailsNoClaimEvenOfALoneKeeper(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})

@@ -49,6 +49,11 @@ func (o Operator) Renew(ctx context.Context, authority *pki.Authority) ([]uint64
 		_, err := at[k.GetId()].Renew(ctx, o.renewRequest(papers[k.GetId()]))
 		return k.GetId(), err
 	})
+	for _, report := range survey.GetKeepers() {
+		if at[report.GetKeeper()] == nil {
+			unreached = errors.Join(unreached, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "keeper %d has yet to join: renew again once it runs", report.GetKeeper()))
+		}
+	}
 	return renewed, errors.Join(unreached, failures)
 }
 

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/checks"
@@ -87,6 +86,7 @@ func (p *Pool) Status(params *pb.Params) *pb.CheckingStatus {
 }
 
 // Announce tells checkers of an open epoch's puzzles, so that their engines are ready by its seal.
+// It does so even if those are unchanged, since a runner that has been given up gets its next try then.
 func (p *Pool) Announce(view *ledger.View) {
 	message := new(pb.CheckerMessage)
 	for _, class := range protocol.Classes(view.Summary()) {
@@ -95,10 +95,8 @@ func (p *Pool) Announce(view *ledger.View) {
 			Class: class, Params: &pb.Params{Puzzle: params.GetPuzzle(), Cost: params.GetCost()}, Module: view.Module(params.GetPuzzle()),
 		})
 	}
-	if !proto.Equal(message, p.puzzles.Load()) {
-		p.puzzles.Store(message)
-		p.onPuzzles.Fire()
-	}
+	p.puzzles.Store(message)
+	p.onPuzzles.Fire()
 }
 
 // Serve takes a connection to the peer port from anybody, and returns once that has ended or ctx has.
