@@ -36,7 +36,7 @@ it breaks a promise, stalls, loses an honest claim or punishes an honest host.`,
 		Args: cobra.NoArgs,
 	}
 	var config soak.Config
-	cmd.Flags().Int64Var(&config.FirstSeed, "seed", 1, "the seed of the first schedule; the others follow it")
+	cmd.Flags().Int64Var(&config.FirstSeed, "seed", scenario.FirstSeedOfSix, "the seed of the first schedule; the others follow it")
 	cmd.Flags().IntVar(&config.Runs, "runs", 10, "how many schedules to play")
 	cmd.Flags().IntVar(&config.Parallel, "parallel", max(1, min(runtime.GOMAXPROCS(0)/2, process.OpenFileLimit()/filesASchedule)), "how many to play at a time")
 	cmd.Flags().IntVar(&config.Load, "load", 0, "overload the machine with this many busy `threads` for each core")

@@ -486,3 +486,5 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 142 | [Restarted relays throttled their own hosts](142-relays-throttled-their-hosts.md) |
 | 143 | [Hosts' costs were charged to connections, or to nobody](143b-costs-by-key.md) |
 | 145 | [Claims past 131,072 waited for a second call](145b-a-call-had-a-ceiling.md) |
+| 140 | [Retired keepers' keys give every future seed](140-retired-keys.md) |
+| 148 | [A checker's runner, a proxy, a renewal and an example](148-small-faults.md) |

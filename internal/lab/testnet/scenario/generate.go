@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// FirstSeedOfSix is the seed from which most schedules have six keepers, as a market's network does. Earlier ones have an odd number.
+const FirstSeedOfSix = 1001
+
 // Generate returns the random fault schedule that a seed stands for: a few
 // hundred hosts, some misbehaving or absent, and two epochs in which faults overlap and
 // crowd round the seal and the deadline. Every fault ends, and none needs an
@@ -25,6 +28,9 @@ func draft(seed int64, rng *rand.Rand) *Scenario {
 	s := defaults()
 	s.Seed, s.Epochs, s.Swarms = seed, 2, 4
 	s.Keepers = choice(rng, 3, 5, 5, 5, 5, 7)
+	if seed >= FirstSeedOfSix {
+		s.Keepers = choice(rng, 4, 5, 6, 6, 6, 6, 6, 7)
+	}
 	s.Timing = Timing{Work: millis(5000), Validation: millis(8000), Escalation: millis(10_000)}
 	// Two seeds in three run their epochs back to back, and the third waits for the period.
 	if seed%3 != 0 {

@@ -8,6 +8,11 @@ const longestFaultMs, longestOutageMs = 25_000, 8000
 // From this seed on, a bad day's faults are aimed: at the very moment of the challenge or the closing notes, and also by a faulty relay.
 const firstAimedSeed = 101
 
+// isAimed lets six keepers have both kinds of day in turn.
+func isAimed(seed int64) bool {
+	return seed >= firstAimedSeed && (seed < FirstSeedOfSix || seed%2 == 0)
+}
+
 // GenerateBadDay returns the random schedule that a seed stands for, in which only keepers and relays fail.
 // A few dozen uneven hosts work for a minute in each of two epochs. Most faults come just as the challenge or the last claims do.
 func GenerateBadDay(seed int64) *Scenario {
@@ -23,7 +28,10 @@ func GenerateBadDay(seed int64) *Scenario {
 func draftBadDay(seed int64, rng *rand.Rand) *Scenario {
 	s := defaults()
 	s.Seed, s.Epochs, s.Swarms, s.SteadyWork = seed, 2, 1, true
-	s.Relays = choice(rng, 0, 2, 3, 4)
+	s.Keepers, s.Relays = 5, choice(rng, 0, 2, 3, 4)
+	if seed >= FirstSeedOfSix {
+		s.Keepers = 6
+	}
 	s.Timing = Timing{Work: millis(60_000), Validation: millis(20_000), Escalation: millis(20_000), Period: millis(choice[int64](rng, 1000, 95_000))}
 	s.Network = Network{KeeperDelay: millis(40), HostDelay: millis(choice[int64](rng, 10, 50, 100, 150, 300))}
 	s.Puzzle.Cost = 1
@@ -34,7 +42,7 @@ func draftBadDay(seed int64, rng *rand.Rand) *Scenario {
 		s.Groups = append(s.Groups, Group{Behaviour: Silent, WeightShare: 0.25})
 	}
 	for epoch := uint64(1); epoch <= s.Epochs; epoch++ {
-		if seed >= firstAimedSeed {
+		if isAimed(seed) {
 			s.Faults = append(s.Faults, draftAimedFaults(s, epoch, rng)...)
 			continue
 		}

@@ -252,6 +252,19 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
+func TestMostOfTheSoaksSchedulesHaveSixKeepers(t *testing.T) {
+	rosters := map[int]int{}
+	for seed := range int64(100) {
+		rosters[Generate(FirstSeedOfSix+seed).Keepers]++
+		if keepers := GenerateBadDay(FirstSeedOfSix + seed).Keepers; keepers != 6 {
+			t.Errorf("bad day %d has %d keepers", FirstSeedOfSix+seed, keepers)
+		}
+	}
+	if rosters[6] < 50 || len(rosters) < 4 {
+		t.Errorf("so many of 100 schedules have each number of keepers: %v", rosters)
+	}
+}
+
 func TestGeneratedSchedulesRepeatAndCoverEveryAction(t *testing.T) {
 	onKeepers, onHosts, targets := map[Action]bool{}, map[Action]bool{}, map[TargetKind]bool{}
 	for seed := range int64(100) {

@@ -177,6 +177,17 @@ func TestBadDays(t *testing.T) {
 	}
 }
 
+func TestBadDaysOfSixKeepers(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	for seed := range int64(2) {
+		t.Run(fmt.Sprint(scenario.FirstSeedOfSix+seed), func(t *testing.T) {
+			t.Parallel()
+			play(t, scenario.GenerateBadDay(scenario.FirstSeedOfSix+seed))
+		})
+	}
+}
+
 // Most keepers die 46 ms after the challenge. journal/bugs/103c-late-challenges.md has why the work starts again.
 func TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork(t *testing.T) {
 	testmode.Full(t)
