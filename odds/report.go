@@ -121,5 +121,5 @@ func isShare(x float64) bool { return x >= 0 && x <= 1 }
 // DefaultSetting is the protocol's committees against the strongest attacker
 // and the most silence that the design plans for.
 func DefaultSetting() Setting {
-	return Setting{Attacker: 0.49, Silent: 0.3, WorkDone: 0.9, Claims: 10000, Keepers: 5, Slots: committee.Slots, SecondSlots: committee.SecondSlots}
+	return Setting{Attacker: 0.49, Silent: 0.3, WorkDone: 0.9, Claims: 10000, Keepers: 6, Slots: committee.Slots, SecondSlots: committee.SecondSlots}
 }

@@ -40,7 +40,7 @@ The exit code is 1 if there is a discrepancy. The first is named.`,
 	var flags auditFlags
 	cmd.Flags().StringVar(&flags.network, "network", os.Getenv("ASSAY_NETWORK"), "the network `file` that the exports must match (environment: ASSAY_NETWORK)")
 	cmd.Flags().StringArrayVar(&flags.receipts, "receipt", nil, "a `file` of vote receipts that the exports must bear out (repeatable)")
-	cmd.Flags().StringArrayVar(&flags.proofs, "proof", nil, "a `file` from 'assay verdict --json' or 'assay statement --proof' that the exports must bear out (repeatable)")
+	cmd.Flags().StringArrayVar(&flags.proofs, "proof", nil, "a `file` from 'assay verdict --json', 'assay statement --proof' or 'assay weights --proof' that the exports must bear out (repeatable)")
 	cmd.Flags().BoolVar(&flags.withoutOpenings, "without-openings", false, "recount exports whose openings are pruned; their proofs cannot be checked, nor rulings of rules 1 and 2")
 	flags.runner.addClassFlag(cmd.Flags())
 	flags.runner.addFlags(cmd.Flags(), "take this `program`'s word for a module's samples on which no bond rests")

@@ -23,8 +23,8 @@ func earningsCommand() *cobra.Command {
 	return listPayable(&cobra.Command{
 		Use:   "earnings",
 		Short: "List what hosts and owners have earned and can be paid now",
-		Long: `Earnings are rewards, less fees and burns, that have not been debited. Hosts do not stake
-them, so they can be paid while the hosts run. A machine's earnings are its owner's.`,
+		Long: `Earnings are rewards, less fees and burns, that have not been debited. Hosts stake them only
+to keep their weight, so they can be paid while the hosts run. A machine's earnings are its owner's.`,
 	}, operator.PayableEarnings)
 }
 

@@ -26,7 +26,7 @@ func hostAddressCommand(f *hostFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "address [ADDRESS | --cancel]", Short: "Sign the address at which the market pays this host, or show it",
 		Long: `The address comes into force after the market's delay, during which the running host warns
-of it. It is encrypted, so that only the market's payer and this host's key can read it.
+of it. It is encrypted, so that only this host's key and the market's keys for payouts can read it.
 The market says what form it must have.`,
 		Args: cobra.MaximumNArgs(1),
 	}

@@ -148,7 +148,7 @@ func applyChanges(ctx context.Context, d owner.Drafter, path string, rows []csvf
 func ownerAddressCommand(f *ownerFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "address ADDRESS", Short: "Sign the address at which the market pays this owner, from now on", Args: cobra.ExactArgs(1),
-		Long: `The address is encrypted, so that only the market's payer and the owner's key can read it.
+		Long: `The address is encrypted, so that only the owner's key and the market's keys for payouts can read it.
 "assay owner show" with no argument shows it, and so does "assay owner sign".`,
 	}
 	public := publicFlag(cmd)

@@ -31,7 +31,8 @@ func transferCommand(verb, short string, debit bool) *cobra.Command {
 		Long: short + `. HOST is a name, or a key in hex or base64.
 
 The ID is yours to choose, such as an invoice's number. The same command again changes
-nothing, so repeat it whenever you are unsure. Other rows under that ID are refused.`,
+nothing, so repeat it whenever you are unsure. Other rows under that ID are refused,
+unless a granted key of another role gave the first.`,
 	}
 	id := cmd.Flags().String("id", "", "the `ID` that makes the order safe to repeat")
 	file := cmd.Flags().String("csv", "", "a CSV `file` with the columns amount, and name or key or both")

@@ -488,3 +488,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 145 | [Claims past 131,072 waited for a second call](145b-a-call-had-a-ceiling.md) |
 | 140 | [Retired keepers' keys give every future seed](140-retired-keys.md) |
 | 148 | [A checker's runner, a proxy, a renewal and an example](148-small-faults.md) |
+| 150 | [Promises were cut, and pages contradicted each other](150-the-docs-slipped.md) |
