@@ -9,7 +9,6 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/signing"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -59,14 +58,32 @@ func TestOtherRightsReopenNoneOfAKeysIDs(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAKeyThatIsGrantedAnewWithOtherRightsUsesItsIDsAgain(t *testing.T) {
+func TestNeitherARevocationNorASuccessorReopensAServicesIDs(t *testing.T) {
+	t.Parallel()
+	const wider = " --limit 99 --may deposit,reward;"
+	for name, change := range map[string]struct{ steps, key string }{
+		"granted anew":                 {"keys revoke SECRET; keys grant SECRET" + wider, "SECRET"},
+		"a successor":                  {"keys grant SECRET" + wider + "keys grant STRANGER" + wider, "STRANGER"},
+		"a successor of a revoked key": {"keys grant SECRET" + wider + "keys revoke SECRET; keys grant STRANGER" + wider, "STRANGER"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newShop(t, nil)
+			s.do("keys new STRANGER; keys grant SECRET --limit 99 --may deposit; credit --id day golf 5 --operator-key SECRET;" + change.steps + "keys list")
+			s.expect("credit --id day golf 6 --operator-key "+change.key, exitBadInput, "a different order")
+		})
+	}
+}
+
+func TestANewKeysRoleIsNotGuessed(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, nil)
-	s.do("keys grant SECRET --limit 99 --may deposit; credit --id day golf 5 --operator-key SECRET")
-	s.do("keys revoke SECRET; keys grant SECRET --limit 99 --may deposit,reward")
-	cmd, args := s.parse("credit --id day golf 6 --operator-key SECRET")
-	said, err := outputOf(cmd, append(args, "--network", s.c.Layout.Network())...)
-	knownbug.Want(t, err != nil, "other rows under a used ID give %s", said)
+	grant := fmt.Sprintf("keys grant %x --limit 99 --may ", s.c.NewHost("next").Public())
+	s.do("keys new STRANGER; keys grant STRANGER --limit 99 --may deposit,reward; keys grant SECRET --limit 99 --may deposit,reward --role deposit")
+	s.expect(grant+"deposit,reward", exitBadInput, "the role deposit or reward")
+	s.do("keys grant SECRET --limit 99 --may deposit --role debit")
+	s.expect(grant+"deposit", exitBadInput, "the role debit")
+	s.do(grant + "deposit --role shop")
 }
 
 func TestADraftIsJudgedBesideAnotherRolesOrder(t *testing.T) {

@@ -107,10 +107,22 @@ func TestKnownIssueAProgramsOwnDebitNeedsNoSafeguard(t *testing.T) {
 	knownbug.Want(t, err != nil, "the keepers confirm a payout with no backup, no delay and no waiver")
 }
 
-func TestKnownIssueAnUnmarkedDebitPaysEarningsWithNoDelay(t *testing.T) {
+func TestAnUnmarkedDebitOfEarningsIsHeldToTheDelay(t *testing.T) {
 	t.Parallel()
 	c, _ := withListedBackup(t)
+	debit := func(code int, text, id, host string, flags ...string) {
+		t.Helper()
+		expectOn(t, c, debitCommand(), code, text, append(flags, waiveNothing, "--force", "--id", id, host, "3")...)
+	}
+	receipt := func() string { return "--receipt=" + filepath.Join(t.TempDir(), "paid") }
 	expectOn(t, c, creditCommand(), 0, "", "--id", "reward", "--earnings", "--force", "host-0", "9")
-	_, err := outputOf(debitCommand(), waiveNothing, "--network", c.Layout.Network(), "--id", "paid", "--receipt", filepath.Join(t.TempDir(), "paid"), "host-0", "9")
-	knownbug.Want(t, err != nil, "a payout by hand takes earnings with no delay and no waiver, if it lacks --earnings")
+	debit(exitUnavailable, "--waive delay", "first", "host-0", receipt())
+	debit(exitUnavailable, "--waive delay", "first", "host-0")
+	debit(0, "1 debited now", "of a deposit", "host-1", receipt())
+
+	noError(t, c.AsOperator().SetPayoutDelay(t.Context(), time.Hour, nil))
+	debit(0, "1 debited now", "first", "host-0", receipt())
+	shopOn(t, c, nil).do("payouts freeze host-0")
+	debit(exitUnavailable, "frozen or behind a held credit", "second", "host-0", receipt())
+	debit(0, "1 debited now", "taken back", "host-0")
 }

@@ -29,23 +29,12 @@ func (o Operator) SetPaymentsKey(ctx context.Context, key []byte) ([]*pb.Grant, 
 		if at := slices.Index(g.GetRights(), pb.Right_RIGHT_DEBIT); at >= 0 && !bytes.Equal(g.GetKey(), key) {
 			rights := slices.Delete(slices.Clone(g.GetRights()), at, at+1)
 			narrowed := &pb.Grant{Key: g.GetKey(), Rights: rights, Limit: g.GetLimit(), Until: g.GetUntil(), Quota: g.GetQuota(), Role: g.GetRole()}
-			keepRole(now, narrowed)
+			keepRole(protocol.RulesOf(now.GetEpoch()), g, narrowed)
 			order.Grants = append(order.Grants, narrowed)
 		}
 	}
 	_, err = o.give(ctx, now, order)
 	return order.GetGrants(), err
-}
-
-// keepRole has a grant that names no role keep the one that its key has. Under another, all the key's order IDs would be free again.
-func keepRole(now *pb.GetSettingsResponse, next *pb.Grant) {
-	rules, held := protocol.RulesOf(now.GetEpoch()), protocol.FindGrant(now.GetGrants(), now.GetPaymentsKey(), next.GetKey())
-	if next.GetRole() != "" || len(next.GetRights()) == 0 {
-		return
-	}
-	if role := protocol.RoleOf(rules, held); held.GetRole() != "" || role != protocol.RoleOf(rules, next) {
-		next.Role = role
-	}
 }
 
 // ErrNotByGrant means that a key has a power which no revocation ends.
@@ -89,7 +78,7 @@ func withoutRights(keys []signing.Key, grants []*pb.Grant, paymentsKey []byte) [
 }
 
 // Grant gives each key the terms of a grant, in place of any that it has. Terms with no rights revoke it, and void any on its way.
-// It puts the default quota in terms that have none. Without a role, each key keeps the one that it has.
+// It puts the default quota in terms that have none. Without a role, each key gets the one that chooseRoles finds.
 func (o Operator) Grant(ctx context.Context, terms *pb.Grant, keys ...signing.Key) error {
 	now, err := o.settings(ctx)
 	if err != nil {
@@ -107,8 +96,10 @@ func (o Operator) Grant(ctx context.Context, terms *pb.Grant, keys ...signing.Ke
 	for _, key := range keys {
 		grant := proto.CloneOf(terms)
 		grant.Key = key.Public
-		keepRole(now, grant)
 		order.Grants = append(order.Grants, grant)
+	}
+	if err := o.chooseRoles(ctx, now, order.GetGrants()); err != nil {
+		return err
 	}
 	slices.SortFunc(order.Grants, func(a, b *pb.Grant) int { return bytes.Compare(a.GetKey(), b.GetKey()) })
 	if slices.Contains(terms.GetRights(), pb.Right_RIGHT_DEBIT) {

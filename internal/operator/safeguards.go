@@ -2,11 +2,14 @@ package operator
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // A Safeguard is something that a market needs so as to lose no money. Only its operator's word waives one.
@@ -43,14 +46,52 @@ func (o Operator) CheckPayout(ctx context.Context) error {
 }
 
 // checkNewDebit passes any other order. Its refusal is not final, since an earlier try may have had a waiver.
-func (o Operator) checkNewDebit(now *pb.GetSettingsResponse, order *pb.Order) error {
+func (o Operator) checkNewDebit(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) error {
 	if !slices.ContainsFunc(order.GetTransfers(), func(t *pb.Transfer) bool { return t.GetDebit() > 0 }) {
 		return nil
 	}
-	if err := o.checkSafeguards(now, order.GetEarnings()); err != nil {
+	err := o.checkSafeguards(now, order.GetEarnings())
+	if err == nil {
+		err = o.checkUnmarkedDebit(ctx, now, order)
+	}
+	if errors.Is(err, ErrUnguarded) {
 		return pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this try has debited nothing: %v", err)
 	}
-	return nil
+	return err
+}
+
+// checkUnmarkedDebit holds a debit to the payout delay if it takes earnings without saying so, as the rules do one that says so.
+// The operator's own key may take back what is held or frozen, unless it asks for a receipt.
+func (o Operator) checkUnmarkedDebit(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) error {
+	isMarked := order.GetEarnings() || order.GetDeposit()
+	takesBack := now.GetPayoutDelayMs() > 0 && !o.Paying && o.grant(now) == nil
+	if isMarked || takesBack || !slices.Contains(o.Safeguards, PayoutDelay) {
+		return nil
+	}
+	taken, firsts := map[string]uint64{}, new(pb.Order)
+	for _, t := range order.GetTransfers() {
+		if t.GetAddress() != "" || t.GetDebit() == 0 {
+			continue
+		}
+		if taken[string(t.GetHost())] == 0 {
+			firsts.Transfers = append(firsts.Transfers, t)
+		}
+		taken[string(t.GetHost())] += min(t.GetDebit(), math.MaxUint64-taken[string(t.GetHost())])
+	}
+	return eachTransfer(ctx, firsts, func(ctx context.Context, t *pb.Transfer) error {
+		answer, err := o.Client.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(t.GetHost())})
+		if err != nil {
+			return err
+		}
+		a := answer.GetAccount()
+		if err := o.checkSafeguards(now, a.GetEarnings() > 0); err != nil {
+			return fmt.Errorf("key %x has earnings, which this debit takes first unless it has --deposit, and %w", t.GetHost(), err)
+		}
+		if min(taken[string(t.GetHost())], a.GetEarnings(), a.GetBalance()) > protocol.Payable(a) {
+			return PayoutDelay.Lacking(fmt.Sprintf("key %x has earnings that are frozen or behind a held credit, and this debit would take them", t.GetHost()))
+		}
+		return nil
+	})
 }
 
 func (o Operator) checkSafeguards(now *pb.GetSettingsResponse, takesEarnings bool) error {

@@ -33,7 +33,7 @@ func (o Operator) SendSigned(ctx context.Context, order *pb.Order) (*pb.PostOrde
 // send judges a signed order, posts it, and checks its effect. now is the record from before.
 func (o Operator) send(ctx context.Context, now *pb.GetSettingsResponse, order *pb.Order) (*pb.PostOrderResponse, error) {
 	if now.GetOrder() == nil && protocol.Moved(order, nil) != impossibleAmount {
-		if err := o.checkNewDebit(now, order); err != nil {
+		if err := o.checkNewDebit(ctx, now, order); err != nil {
 			return nil, err
 		}
 		if err := o.Client.CheckDebitKeepers(ctx, order); err != nil {
