@@ -122,13 +122,13 @@ func TestAReturnIsCreditedHoweverItIsSpeltAndWhateverTheMachinesClockSays(t *tes
 	p.wrapBank("#!/bin/bash\n%q $1 | sed -E '/returned/s/^[^,]*/\\U&/'\n")
 	p.wantExit("pay && sed -i 1s/sent/returned/ bank.log && pay", 0, "Returned 100")
 	// These are the files of version 7 after a run whose clock was far ahead.
-	p.wantExit(`sed -Ei '1s/"format":2/"format":1/; 1s/"finished"/"last_look":"2999-01-01T00:00:00Z",&/' payouts/*.payout
+	p.wantExit(`sed -Ei '1s/"format":3/"format":1/; 1s/"last_look":"[^"]+"/"last_look":"2999-01-01T00:00:00Z"/' payouts/*.payout
 		sed -i 2s/sent/returned/ bank.log; pay`, 0, "Returned 100")
 	p.wantAllPaid(earned)
 	// By the machine's clock, no time passes.
 	p.Advance(overAMonth)
 	p.settle()
-	p.wantExit(": >bank.log; pay", 0, "Sent 0")
+	p.wantExit("pay && : >bank.log && pay", 0, "Sent 0")
 }
 
 func TestTwoNetworksPayThroughOneBank(t *testing.T) {
@@ -150,7 +150,7 @@ func TestWhatVersion7OnlyTookToBeSentIsNamed(t *testing.T) {
 	unsent := fmt.Sprintf("%x", earned[0].Key)
 	p.wantExit("echo "+unsent+" >stuck; pay", 4, "has not taken it")
 	// This is the file that its --reconcile wrote for an old payout.
-	p.wantExit(`rm stuck; sed -Ei '1s/"format":2/"format":1/; 1s/"(made|last_news)":"[^"]+"/"\1":"2020-01-01T00:00:00Z"/g; 1s/"finished":false/"finished":true/
+	p.wantExit(`rm stuck; sed -Ei '1s/"format":3/"format":1/; 1s/"(made|last_news)":"[^"]+"/"\1":"2020-01-01T00:00:00Z"/g; 1s/"finished":false/"finished":true/
 		s/"state":"debited"/"state":"sent"/' payouts/*.payout; pay`, 4, unsent)
 	p.wantExit("pay --send 1", 0, "Sent 100 (payments: 1)")
 	p.wantAllPaid(earned)

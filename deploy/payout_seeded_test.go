@@ -9,24 +9,29 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator/csvfile"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 var payoutSeeds = flag.Int("payout-seeds", 1, "how many seeds of payouts to play against a faulty bank")
 
 // faultyBank wraps the bank in testdata. It respells IDs by the script in the file spelling.
 // Just before or after its Nth call, it sends its caller the signal that the file signal-N-before or signal-N-after names.
+// If the file lingers exists, a call to send kills its caller, and waits until the file lingering is gone.
 const faultyBank = `#!/bin/bash
 set -o pipefail
 echo >>calls; call=$(wc -l <calls)
 signal() { [[ ! -e signal-$call-$1 ]] || kill -$(<signal-$call-$1) $PPID; }
 signal before
+if [[ $1 == send && -e lingers ]]; then
+	mv lingers lingering; kill -KILL $PPID
+	while [[ -e lingering ]]; do sleep 0.1; done
+fi
 %q $1 | sed -E -f spelling || exit
 signal after
 `
@@ -36,9 +41,11 @@ type seededPayer struct {
 	payer
 	random *rand.Rand
 	earned []csvfile.Amount
-	// forgotten has the payments that have left the bank's list, and old the IDs that it took before the last gap.
+	// forgotten has the payments that have left the bank's list, or that the operator has made by hand.
 	forgotten []payment
-	old       map[string]bool
+	// inTimer has the answers that the operator has left on the command line, and answers counts all that were given.
+	inTimer string
+	answers int
 	// ahead is how far the keepers' clocks are ahead of the machine's.
 	ahead time.Duration
 }
@@ -47,12 +54,15 @@ func TestNoPaymentGoesTwiceOrIsLostUnsaidWhateverGoesWrong(t *testing.T) {
 	for seed := range uint64(*payoutSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &seededPayer{payer: newPayer(t, keepertest.New(t, keepertest.Options{})), random: rand.New(rand.NewPCG(seed, 1)), old: map[string]bool{}}
+			s := &seededPayer{payer: newPayer(t, keepertest.New(t, keepertest.Options{})), random: rand.New(rand.NewPCG(seed, 1))}
 			s.wrapBank(faultyBank)
 			s.wantExit("touch spelling bank.log; mkdir payouts copy", 0, "")
-			mishaps := []func(){s.letAMonthPass, s.letAMonthPass, s.copyFolder, s.putCopyBack, s.putCopyBack, s.changeKeys}
-			s.playEach(append(slices.Clone(mishaps), s.loseFolder, s.loseFolder))
+			mishaps := []func(){s.letAMonthPass, s.letAMonthPass, s.copyFolder, s.putCopyBack, s.putCopyBack, s.changeKeys, s.payByHand}
+			s.inTimer = "--send 1-99"
+			s.runAndCheck("")
+			s.playEach(append(slices.Clone(mishaps), s.loseFolder, s.loseFolder, s.loseAnOldFile, s.replaceFolderDuringACall))
 			s.moveToANewNetwork()
+			s.loseADebitEverywhere()
 			s.playEach(mishaps)
 			s.doAsTold()
 			if missing := s.missing(); len(missing) > 0 {
@@ -65,7 +75,7 @@ func TestNoPaymentGoesTwiceOrIsLostUnsaidWhateverGoesWrong(t *testing.T) {
 // playEach has a troubled run before each mishap, and a quiet one after it.
 func (s *seededPayer) playEach(mishaps []func()) {
 	for _, i := range s.random.Perm(len(mishaps)) {
-		s.earned = append(s.earned, s.earn(fmt.Sprint("earned-", len(s.earned)), 4, func(int) uint64 { return 1 + s.random.Uint64N(1000) })...)
+		s.earnMore()
 		s.runInTrouble()
 		s.moveTheBankOn()
 		mishaps[i]()
@@ -103,31 +113,76 @@ func (s *seededPayer) rewriteBank(books []payment) {
 	get(0, os.WriteFile(s.path("bank.log"), []byte(text.String()), 0o600))
 }
 
-// moveTheBankOn sends what is pending, and has some payments come back within their watch.
+// moveTheBankOn sends what is pending, and has some payments come back.
 func (s *seededPayer) moveTheBankOn() {
 	books := s.payments()
 	for i, m := range books {
 		if m.state == "pending" {
 			books[i].state = "sent"
-		} else if !s.old[m.id] && s.random.IntN(8) == 0 {
+		} else if s.random.IntN(8) == 0 {
 			books[i].state = "returned"
 		}
 	}
 	s.rewriteBank(books)
 }
 
-// letAMonthPass also leaves the machine's clock that much further behind. The bank keeps only the returns that no run has credited.
+// letAMonthPass also leaves the machine's clock that much further behind. The bank forgets everything, also returns that no run has seen.
 func (s *seededPayer) letAMonthPass() {
 	s.Advance(overAMonth)
 	s.ahead += overAMonth
-	s.rewriteBank(slices.DeleteFunc(s.payments(), func(m payment) bool {
-		s.old[m.id] = true
-		if m.state == "returned" && get(s.Client.GetSettings(s.t.Context(), &pb.GetSettingsRequest{OrderId: m.id})).GetOrder() == nil {
-			return false
-		}
-		s.forgotten = append(s.forgotten, m)
-		return true
-	}))
+	s.forgotten = append(s.forgotten, s.payments()...)
+	s.rewriteBank(nil)
+}
+
+func (s *seededPayer) earnMore() {
+	s.earned = append(s.earned, s.earn(fmt.Sprint("earned-", len(s.earned)), 4, func(int) uint64 { return 1 + s.random.Uint64N(1000) })...)
+}
+
+// payByHand settles a payment that the bank has not taken, and then goes back to a copy from before that.
+func (s *seededPayer) payByHand() {
+	s.settle()
+	s.earnMore()
+	out := s.wantExit("echo 0 >takes; pay --reconcile; rm takes", 0, "")
+	s.copyFolder()
+	if unsent := untakenPayment.FindStringSubmatch(out); unsent != nil {
+		s.forgotten = append(s.forgotten, payment{id: unsent[1], amount: get(strconv.ParseInt(unsent[2], 10, 64)), account: unsent[3], state: "sent"})
+		s.exit("pay --settled " + unsent[1])
+	}
+	s.putCopyBack()
+}
+
+// loseAnOldFile loses one with unsent payments, once it is older than the watch.
+func (s *seededPayer) loseAnOldFile() {
+	s.settle()
+	s.earnMore()
+	s.exit("echo 0 >takes; pay --reconcile; rm takes; ls payouts/*.payout | tail -1 >oldest")
+	s.letAMonthPass()
+	s.settle()
+	s.earnMore()
+	s.wantExit("pay; rm $(<oldest)", 0, "")
+}
+
+// replaceFolderDuringACall leaves a killed run's call to send beside the next run.
+func (s *seededPayer) replaceFolderDuringACall() {
+	s.settle()
+	s.earnMore()
+	s.wantExit(`touch lingers; pay --reconcile; mv payouts lost; cp -a lost payouts; pay --bank-timeout 1s
+		rm -f lingers lingering; flock lost/bank-lock rm -r lost`, 0, "")
+}
+
+// loseADebitEverywhere founds a network from before a payout, and puts back a folder from then.
+func (s *seededPayer) loseADebitEverywhere() {
+	s.doAsTold()
+	s.earnMore()
+	s.settle()
+	s.copyFolder()
+	before := s.lastCheckpoint()
+	s.runAndCheck("")
+	s.putCopyBack()
+	s.Cluster = keepertest.New(s.t, keepertest.Options{From: before})
+	s.allow()
+	s.Advance(s.ahead)
+	s.runAndCheck("--reconcile")
 }
 
 func (s *seededPayer) copyFolder() { s.wantExit("rm -r copy; cp -r payouts copy", 0, "") }
@@ -169,11 +224,17 @@ func (s *seededPayer) missing() map[string]int64 {
 	return sums
 }
 
-var namedPayment = regexp.MustCompile(`(?m)^payment (\w+) of .*`)
+var (
+	namedPayment   = regexp.MustCompile(`(?m)^payment (\w+) of .*`)
+	untakenPayment = regexp.MustCompile(`(?m)^payment (\w+) of ".*", (\d+) to (\w+) is debited, and the bank has not taken it`)
+)
 
 // runAndCheck returns the lines in which a run names a payment, each with its ID.
 func (s *seededPayer) runAndCheck(flags string) (named [][]string) {
 	s.t.Helper()
+	if !strings.Contains(flags, "--anew") {
+		flags += " " + s.inTimer
+	}
 	code, out := s.exit("pay --metrics-file payouts.prom " + flags)
 	s.t.Logf("pay %.80s exits with %d: %.600s", flags, code, out)
 	named = namedPayment.FindAllStringSubmatch(out, -1)
@@ -199,12 +260,17 @@ func (s *seededPayer) doAsTold() {
 		if len(named) == 0 {
 			return
 		}
-		flags = ""
+		s.answers++
+		flags = fmt.Sprint("--anew ", s.answers)
+		books := append(s.payments(), s.forgotten...)
 		for _, line := range named {
-			if slices.ContainsFunc(append(s.payments(), s.forgotten...), func(m payment) bool { return m.id == line[1] }) {
-				flags += " --settled " + line[1]
-			} else {
+			switch at := slices.IndexFunc(books, func(m payment) bool { return m.id == line[1] }); {
+			case at < 0:
 				flags += " --send " + line[1]
+			case books[at].state == "returned":
+				flags += " --return-to " + line[1] + "=" + books[at].account
+			default:
+				flags += " --settled " + line[1]
 			}
 		}
 	}

@@ -222,10 +222,11 @@ func TestAPaymentThatComesBackBetweenTwoRunsIsCreditedThoughItsWatchIsOver(t *te
 	t.Parallel()
 	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
 	earned := p.earn("earned", 3, func(int) uint64 { return 100 })
-	// The bank has since forgotten another payment, which is no fault after so long.
+	// The bank has since forgotten another payment, which may have come back too.
 	p.wantExit("pay && sed -i 1s/sent/returned/ bank.log && sed -n 2p bank.log >old && sed -i 2d bank.log", 0, "")
 	p.settle()
-	p.wantExit("pay --watch 1ms && cat old >>bank.log", 0, "Returned 100")
+	p.wantExit("pay --watch 1ms", 4, "Returned 100")
+	p.wantExit("pay --settled $(cut -d, -f1 old) && cat old >>bank.log", 0, "")
 	p.wantAllPaid(earned)
 }
 

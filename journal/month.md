@@ -41,8 +41,8 @@ The command keeps one row an account, however many epochs it reads. At first it 
 
 | choice | reason |
 | --- | --- |
-| The usual pace is the median of the five epochs before, and not the weight. | A newcomer's weight is far below its pace, and a host that had stopped still has weight. |
-| The return of weight is worked out, and not read from later epochs. | The credit can follow at once, and the amounts never change, so repeating it under one ID is safe. A later change of the rate, or a host that never returns, is not seen. |
+| The usual pace is the median of the three epochs before, and not the weight. | A newcomer's weight is far below its pace, and a host that had stopped still has weight. |
+| The return of weight is worked out, and not read from later epochs. | The credit can follow at once, and the amounts change only with the rate. A host that never returns is not seen. |
 | A machine's row pays its owner. | A credit to a machine with no name is refused, and only owners are paid out. |
 | `credit` still asks for `--force` above an epoch's pay. | A wrong `--from` makes just the mistake that this guard is for. |
 

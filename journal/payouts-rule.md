@@ -49,16 +49,37 @@ With one keeper, on a machine with over ten times as much work as cores, 100,000
 - Nothing is sent while the keepers are away. Version 7 sent what its files called debited.
 - A debit that stays unsent for longer than the watch needs `--send`.
 - Each run lists the orders since the oldest watched debit.
-- Files have format 2, which version 7 refuses. The first run asks the bank once more about each file of format 1, since a wrong clock may have ended its watch.
+- Version 7 refuses the files. The first run asks the bank once more about each file of format 1, since a wrong clock may have ended its watch.
+
+## What the folder alone knew
+
+Seven ways to pay twice or never were left, from three causes. `deploy/payout_lost_test.go` has their tests.
+
+**A fact lived only in the folder, or only on the command line.**
+
+| question | option | why it lost or won |
+| --- | --- | --- |
+| An answer is left in a timer | Count it only for what an earlier run has named | The timer's own run names it, and the next one answers. |
+| | Note used answers in the folder | After a lost folder, `--send 1-30` would send a month of forgotten payments again. |
+| | Make the answer quote the time of the question | It is sound, but every answer gets longer. |
+| | **Put each answer on the record before it counts** | It outlasts folders and refoundings. A run that fails has used its answer up, so there is `--anew`. |
+| An old copy lacks a `--settled` | Take the payment's own ID on the record | Before rules 7 that would keep out a later return. |
+| | **A mark under another ID, which holds the payment back and names it** | It settles nothing by itself, or a thief of the payments key could leave payments unpaid in silence. |
+| The lock is lost with the folder | Lock the bank's program | Scripts often lock their own file, and would wait for ever. |
+| | Lock the payments key's file | The program would inherit an open secret. |
+| | **Also lock the folder's parent** | Two folders beside each other take turns at the bank. |
+
+**An absence was taken for good news.** A missing old file passed for removed on purpose, so the newest file now lists those that are needed. Version 7's guesses are also found by their time, which is in whole milliseconds as it came from the record.
+
+The bank's silence on a sent payment passed for "it never came back". If a bank may forget an ID at the end of its watch, a return just before that looks the same as none to every run, so no rule can find it. So the bank must now keep a return for the watch too. Then runs that are less than a watch apart see every return, and after a longer gap the payments are named.
+
+**Only the bank knew.** A debit that a refounding and the folder had both lost was planned anew, under IDs that covered its amount and the new network. An ID now covers only the payout's number, the account and a *lineage* that refoundings inherit: the first address key, or else the first payout's hash. So the bank can be asked about a payout that nothing else remembers. A question to the operator after every refounding lost, since nobody can answer it without those IDs.
+
+It costs a rewrite of each watched file in every run, a second look-up for each old payment that is sent, and one question for each account until a network's first payout. Files have format 3.
 
 ## What it cannot do
 
 - If the bank forgets an ID within the watch, and the folder has no word of it either, the payment is sent again.
-- If a refounding has lost a debit and the folder has lost it too, only the bank's books show it.
-- What version 7's `--reconcile` only took to be sent is found by its file's two equal times, and named. A return in that payout since then hides the guess.
-- The lock on the bank's calls is in the folder, so it is lost with it. So is the operator's `--settled`.
-- A return that the bank forgets before the next run is never seen.
-- An old file that is lost looks like one that was removed on purpose.
-- `--send` and `--settled` hold in every run that is given them.
-
-`deploy/payout_known_test.go` has all but the first, which needs a bank that breaks its word.
+- If the backup has neither an address key nor a payout, the new network inherits nothing that sets it apart from a stranger with the same hosts. IDs that found its lost payout would be that stranger's too (`TestTwoNetworksPayThroughOneBank`). `TestKnownIssueALostFirstPayoutWithNoAddressKeyIsPaidAgain` shows it.
+- Nor is a lost payout found if an earlier release made it, if the bank has forgotten it, or if it follows a lost one of which the bank has nothing.
+- A file that was lost before this release first ran looks like one that was removed on purpose.

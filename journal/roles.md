@@ -52,3 +52,17 @@ A granted key works through relays, and moves at most its limit in any 24 hours.
 - If a thief has used IDs that you need, grant the next key a new `--role`.
 - The auditor calls a second order under an ID `ID (order 2)`, and only a row of that name confirms it.
 - An ID from before rules 7 is closed to every role. If a key that could not debit took it, `assay debit` uses `ID (debit 1)`.
+
+## A role outlasts its grant
+
+A key kept its role when its rights changed, but not through a revocation. And its successor got the role of its rights, which version 7 had given to both. Either then used the service's IDs again, as a tester, which is a model, found.
+
+| option | why it lost or won |
+| --- | --- |
+| Refuse a change of rights that would change the role, unless `--role` is given | It breaks scripts, and the successor's grant is still a trap. |
+| Doubt each order beside one of a role that the key could have had | A thief of a deposit key could then hold up a service that also rewards. |
+| **Read each key's last grant from the past orders** | The keepers enforce the result, also for programs that sign their own orders. |
+
+A new key gets the role of the keys that last had just its rights. If they had several, or that of the payouts, the command asks for `--role`. So a new key's grant reads all past orders, unless it has a `--role`. A refounding has no past orders to read, and prints each grant with its role.
+
+`TestNeitherARevocationNorASuccessorReopensAServicesIDs` and `TestANewKeysRoleIsNotGuessed` show it.

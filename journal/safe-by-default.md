@@ -24,3 +24,7 @@ It now passes over one that it has never fed, and that is neither listed nor has
 A network with no backup or delay stops paying at the upgrade, until its operator sets them or waives them.
 
 **What is left.** Hosts' and owners' orders have no receipt that the operator holds, so a copy from after the operator's last order can lack them. Entries in a backup still have no proof of their commit, so a faulty keeper can forge the one that it feeds.
+
+**A debit that does not say what it takes.** The rules let it take earnings first, so it needs the delay too if its account has any. With a delay, one by a granted key or with a receipt may not take earnings that are frozen or held. The operator's plain debit still may, since that is how a thief's credit is taken back. It costs a look-up for each account (`TestAnUnmarkedDebitOfEarningsIsHeldToTheDelay`).
+
+**Why keepers cannot hold a program's own debit.** A debit by `assay` of version 7 is, byte for byte, what such a program sends, and neither can carry a waiver. So a keeper that refuses the one refuses the other. On a network with no backup or delay, payouts would then fail or pass by which keeper was asked during the roll, and stop after it. Nor would it hold anything while one keeper runs version 7, since that one logs the order and the rules carry it out. It takes a waiver on the record, and so new rules (`TestKnownIssueAProgramsOwnDebitNeedsNoSafeguard`).

@@ -40,6 +40,7 @@ func lossesCommand() *cobra.Command {
 		Long: fmt.Sprintf(`Say what some settled epochs cost each host, against its usual pace and votes in the %d epochs before.
 That is net of fees, and counts the slow return of its weight afterwards. Leases, pauses, goodbyes, bans and offences count for nothing.
 It refuses epochs in which the record does not show what is usual, as across a change of puzzle.
+A host for which it allows two answers, as if its pace had just changed, gets the lower, and is named.
 
 The record cannot show whose fault a loss was, so give just the incident's epochs, and read the file before you credit it.`, explain.UsualEpochs),
 		Example: "  assay losses --from 120 --to 121 --csv > outage.csv\n  assay credit --id outage-120 --csv outage.csv",
@@ -68,7 +69,7 @@ The record cannot show whose fault a loss was, so give just the incident's epoch
 		if span.first > span.last {
 			return errors.New("no epoch was " + span.dates())
 		}
-		losses, stopped, err := explain.Incident(cmd.Context(), c, span.first, span.last, span.showProgress(cmd))
+		prices, err := explain.Incident(cmd.Context(), c, span.first, span.last, span.showProgress(cmd))
 		if err != nil {
 			return err
 		}
@@ -76,7 +77,7 @@ The record cannot show whose fault a loss was, so give just the incident's epoch
 		if err != nil {
 			return err
 		}
-		total := new(big.Int)
+		losses, rowOf, total := prices.Losses, lossRowsFor(accounts), new(big.Int)
 		for _, l := range losses {
 			total.Add(total, new(big.Int).SetUint64(l.Total()))
 		}
@@ -84,11 +85,20 @@ The record cannot show whose fault a loss was, so give just the incident's epoch
 		if dates := span.dates(); dates != "" {
 			cmd.PrintErrf("These are the epochs %s%s.\n", dates, span.added)
 		}
-		if stopped > 0 {
-			cmd.PrintErrf("%d hosts had stopped claiming before epoch %d, or have shown no pace, and get nothing. If the incident began earlier, give that as --from.\n", stopped, span.first)
+		if prices.Stopped > 0 {
+			cmd.PrintErrf("%d hosts had stopped claiming before epoch %d, or have shown no pace, and get nothing. If the incident began earlier, give that as --from.\n", prices.Stopped, span.first)
+		}
+		if prices.Uneven > 0 {
+			cmd.PrintErrf("%d hosts had lower scores that are ordinary for them, and get nothing for those.\n", prices.Uneven)
+		}
+		for _, u := range prices.Unpriced {
+			cmd.PrintErrf("%s gets only what the record shows, so price the rest by hand: %s.\n", rowOf(explain.IncidentLoss{Key: u.Key}).host(), u.Why)
+		}
+		if len(losses) == 0 && len(prices.Unpriced) > 0 {
+			return fmt.Errorf("%w for any host that may have lost something", explain.ErrNoPrice)
 		}
 		const header = "HOST\tLOST\tNO CLAIM\tUNCHECKED CLAIM\tLOW SCORE\tVOTES\tFADED WEIGHT\tFADED WEIGHT, LATER"
-		return listing[explain.IncidentLoss, lossRow]{lossRowsFor(accounts), header, lossRow.cells}.printAll(cmd, format, losses)
+		return listing[explain.IncidentLoss, lossRow]{rowOf, header, lossRow.cells}.printAll(cmd, format, losses)
 	}
 	return cmd
 }
@@ -113,6 +123,8 @@ func lossRowsFor(accounts []*pb.Account) func(explain.IncidentLoss) lossRow {
 	}
 }
 
+func (r lossRow) host() string { return cmp.Or(r.Machine, r.Name, r.Key) }
+
 func (r lossRow) cells() string {
-	return fmt.Sprintf("%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d", cmp.Or(r.Machine, r.Name, r.Key), r.Amount, r.Unclaimed, r.Unchecked, r.LowScore, r.Votes, r.Weight, r.LaterWeight)
+	return fmt.Sprintf("%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d", r.host(), r.Amount, r.Unclaimed, r.Unchecked, r.LowScore, r.Votes, r.Weight, r.LaterWeight)
 }

@@ -38,6 +38,7 @@ Only the report counts. What it lacks is sent if its debit is younger than --wat
 bank must know an ID. What is returned goes back to its account. Each run names what neither the
 record nor the bank can settle, until you give --send or --settled for it. Those take a payment's
 ID, or for all the named payments of some payouts a number such as 7, or numbers such as 1-30.
+Each counts only in the first run that is given it, unless you add --anew.
 
 It exits with 0 if every debit is sent or returned, and with 1 if some are pending at the bank.
 It exits with 2 if no new payout could begin, with 3 if the keepers gave no answer or another run
@@ -60,6 +61,7 @@ func payoutsRunCommand() *cobra.Command {
 	returnTo := flags.StringArray("return-to", nil, "credit a returned payment to another account, as `ID=ACCOUNT`")
 	flags.StringArrayVar((*[]string)(&config.Send), "send", nil, "send the named payment with this `ID`, which the bank has never made")
 	flags.StringArrayVar((*[]string)(&config.Settled), "settled", nil, "stop naming the payment with this `ID`, which needs nothing more")
+	flags.StringVar(&config.Anew, "anew", "", "let a --send or --settled that a run has had count once more, under a new `word`")
 	flags.BoolVar(&config.Reconcile, "reconcile", false, "debit again what the record has lost, and read back what the folder has lost")
 	metricsFile := flags.String("metrics-file", "", "write metrics to this `file`, for node_exporter's textfile collector")
 	debitKeepersFlag(cmd, &f.debitKeepers)

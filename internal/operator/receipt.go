@@ -46,14 +46,7 @@ func (o Operator) DebitAsBefore(ctx context.Context, id string, rows []csvfile.A
 	if len(receipt) > 0 || direction < DebitCovered && slices.ContainsFunc(parts, part.leavesOut) {
 		return Transferred{}, ErrOtherReceipt
 	}
-	count, err := o.giveParts(ctx, parts)
-	// The rows that are carried out are the receipt's. One whose address this record must not show was still paid there.
-	for i := range min(len(count.Carried), len(paid.Rows)) {
-		if count.Carried[i].Address == withheldAddress {
-			count.Carried[i].Address = paid.Rows[i].Address
-		}
-	}
-	return count, err
+	return o.giveParts(ctx, parts, rows)
 }
 
 func (p part) leavesOut() bool { return len(p.order.GetLeaveOut()) > 0 }

@@ -70,7 +70,7 @@ func (o Operator) Transfer(ctx context.Context, id string, rows []csvfile.Amount
 	if o.Key().Private != nil {
 		o.Cautious = false // the file has just been judged whole, and one part must not be doubted for what another has moved
 	}
-	return o.giveParts(ctx, parts)
+	return o.giveParts(ctx, parts, rows)
 }
 
 func (o Operator) makeParts(ctx context.Context, id string, rows []csvfile.Amount, direction Direction) (parts []part, _ error) {
@@ -240,7 +240,7 @@ func impossibleOrder(id string, grant *pb.Grant, usableKey []byte) *pb.Order {
 	return &pb.Order{Id: id, Transfers: []*pb.Transfer{{Host: usableKey, Credit: impossibleAmount}}, Earnings: earnings}
 }
 
-func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, error) {
+func (o Operator) giveParts(ctx context.Context, parts []part, given []csvfile.Amount) (Transferred, error) {
 	count := Transferred{Short: []int{}}
 	for i, p := range parts {
 		answer, err := o.give(ctx, p.now, p.order)
@@ -254,7 +254,7 @@ func (o Operator) giveParts(ctx context.Context, parts []part) (Transferred, err
 			return count, err
 		}
 		before := count.Repeated
-		count.add(p.order.GetTransfers(), p.numbers, answer)
+		count.add(p.order.GetTransfers(), p.numbers, answer, given)
 		if resent := count.Repeated - before; p.now.GetOrder() == nil {
 			count.Done, count.Resent, count.Repeated = count.Done+resent, count.Resent+resent, before
 		}
@@ -305,7 +305,7 @@ func Outcome(order *pb.Order, answer *pb.PostOrderResponse) (rows []csvfile.Amou
 		row.Earnings = order.GetEarnings()
 		rows = append(rows, row)
 	}
-	count.add(order.GetTransfers(), rowNumbers(0, len(rows)), answer)
+	count.add(order.GetTransfers(), rowNumbers(0, len(rows)), answer, rows)
 	return rows, count
 }
 
@@ -313,14 +313,18 @@ func amountOf(t *pb.Transfer) csvfile.Amount {
 	return csvfile.Amount{Name: t.GetName(), Key: t.GetHost(), Amount: t.GetCredit() + t.GetDebit(), Address: t.GetAddress()}
 }
 
-// add counts the rows of the next order.
-func (t *Transferred) add(part []*pb.Transfer, numbers []int, answer *pb.PostOrderResponse) {
+// add counts the rows of the next order, which have some numbers among the given ones.
+func (t *Transferred) add(part []*pb.Transfer, numbers []int, answer *pb.PostOrderResponse, given []csvfile.Amount) {
 	for i, row := range part[:len(numbers)] {
 		if _, short := slices.BinarySearch(answer.GetShort(), uint32(i)); short {
 			t.Short = append(t.Short, numbers[i])
 			continue
 		}
-		t.Carried = append(t.Carried, amountOf(row))
+		carried := amountOf(row)
+		if isWithheld(row) { // this record must not show the address, but the row was paid there
+			carried.Address = given[numbers[i]-1].Address
+		}
+		t.Carried = append(t.Carried, carried)
 		if answer.GetRepeated() {
 			t.Repeated++
 		} else {

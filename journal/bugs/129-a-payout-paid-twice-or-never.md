@@ -29,3 +29,21 @@ The tester was a model. The tests are in `deploy/payout_answers_test.go`.
 | `--settled ID --send 1` sent the settled payment again. So did `--settled ID` for one that the bank had not taken, and that was paid by hand. | `--settled` was read only for a payment that was not to be sent. | Its ID settles it, and its payout's number holds it back. | `TestAPaymentThatIsSettledIsNotSent` |
 | An old damaged file was moved away, as the error said, and `--reconcile` dropped its unsent payment. | It passed for removed on purpose. | The file stays, and `--reconcile` replaces it. That run now reads every file whole. | `TestReconcilingReadsBackADamagedFileOfAnyAge` |
 | With a clock that was two days ahead, every row was left out, and the run exited with 0. | The key's limit went by the machine's clock. | It goes by the record's, for one more round of calls. | `TestWhatIsLeftOfTheLimitGoesByTheRecordsClock` |
+
+## The seven that were left
+
+Testers, which are models, had found or read these. [The design](../payouts-rule.md#what-the-folder-alone-knew) has the causes. The seeded test now plays each but version 7's file.
+
+| how it showed | fix | test |
+| --- | --- | --- |
+| A return that the bank forgot between two runs was lost. | The payment is named, and `--return-to` credits it. | `TestAReturnThatTheBankMayHaveForgottenBetweenTwoRunsIsNamed` |
+| A lost old file hid its unsent payment. | The newest file lists the needed ones. | `TestALostOldFileWithAnUnsentPaymentIsNamed` |
+| A return hid what version 7 only took to be sent. | Its time shows the guess. | `TestAReturnHidesNothingThatVersion7OnlyTookToBeSent` |
+| `--send` in a timer paid twice, and `--settled` never. | An answer counts once. | `TestAnAnswerLeftInTheTimerCountsOnce` |
+| An old copy sent what was paid by hand. | The record has the `--settled`. | `TestAnOldCopySendsNothingThatWasSettled` |
+| A debit that record and folder had lost was paid again. | It is read back from the bank. | `TestDebitsThatRecordAndFolderHaveLostAreReadBackFromTheBank`, `TestALostFirstPayoutIsFoundByTheAddressKey` |
+| Two calls overlapped once the folder was replaced. | Its parent is locked too. | `TestCallsOfTheBankDoNotOverlapOnceTheFolderIsReplaced` |
+
+The new faults in the seeded test found one more: `--return-to` with the payment's own key failed once that account had closed.
+
+**Changed tests.** `TestAReturnIsCreditedHoweverItIsSpeltAndWhateverTheMachinesClockSays` and `TestAPaymentThatComesBackBetweenTwoRunsIsCreditedThoughItsWatchIsOver` let the bank forget a payment in a gap of over a watch, and wanted no word of it. That is the first bug. The one now asks the bank before it forgets, and the other wants the payment named.

@@ -25,6 +25,8 @@ Moving the guards showed three more gaps. A long file of earnings was judged par
 
 A latecomer that the old system rated lower than the middle joined host, for the same work, is still paid in proportion to its old weight at first.
 
+No list can mend that. The rules pay a latecomer by its first pace only if no joined host of its class has an old weight, which is the second option. Otherwise they pay by the list's weight, and nothing shows a latecomer's pace before it claims. So the list would have to overstate every absent host without bound. But the guard on new earnings, the forecasts of `params`, `assay losses` and a host's stake all take that weight for a pace, and would then be wrong for every latecomer.
+
 ## What it cost
 
 A return of part of a payment counts as new earnings. A forced `class add` that is drafted needs `--force` again when it is sent. A drafted switch is void after any change to the main class's settings.

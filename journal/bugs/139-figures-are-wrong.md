@@ -14,17 +14,29 @@ It plays a [twin](../month.md#losses) of each host, and `credit` pays the differ
 | pay for a host that had stopped | It had to have missed most of five epochs. | One with no claim in the last epoch before counts from its next claim. |
 | pay for a leased host | A host with no weight has no payout to show its excuse. | It stays away until it has a record again. Leases and bans within the span come from the feed. |
 
-**A new cost or work phase.** The first plan was to refuse that too. But it is a usual cause of an incident, and the hosts that claimed mostly show the answer. Either their scores moved as the rules move weights, within 1%, or they stayed exactly as they were, as under `--max-score`. The absent are taken to be like them, and anything else is refused. So are scores that stayed under a change that lowers scores, if a host is absent: a tester saw such a host get over three times its pay (`TestAnIncidentIsRefusedIfAChangeHidesAnAbsentHostsScore`).
+**A new cost or work phase.** At first the hosts that claimed were to show whether scores had moved with it or were capped, and the absent were taken to be like them. That overpaid a capped absent host twofold, and took hosts at half speed under doubled work for capped. The records are the same, so no method can tell them apart. A change of over a tenth is now refused (`TestACappedHostThatIsAbsentIsNotGivenLongerWorksPay`, `TestHalfSpeedUnderDoubledWorkIsNotTakenForACap`).
 
-At first "stayed" had a tolerance of 1% too. In 2 of 80 seeded incidents a host at half speed, under work of twice the length, passed for a capped one, and losses came out 12 to 55% too low. That record is the same as a capped host's, so no method can tell them apart. Now the score must be the same to the unit, which a slowed machine hardly meets. The test's hosts slow to three fifths, and those two incidents are `TestKnownIssueHalfSpeedUnderDoubledWorkIsTakenForACap`.
+**Two readings.** Where the record allows two usual paces, the incident is played with each. A host gets the lower loss, and is named if the two differ by over 1%. To refuse the whole span lost, since among thousands of hosts one has always just changed.
+
+| it showed as | now | test |
+| --- | --- | --- |
+| 15,570 for a host that had slowed two epochs before, and lost nothing | The usual pace is the median of three. If the last pace or the median of five is over a quarter from that, it is the other reading. | `TestAHostThatHadSlowedIsNotGivenItsOldPay` |
+| 1,104 for scores that went 10% up and down | A score is ordinary down to the range of the usual ones below their lowest. The command counts such hosts. | `TestUnevenScoresAreNoLoss`, `TestAnUnevenHostIsPricedAtItsUsualPace` |
+| a guess at caps under slightly longer work | Scores stay by one reading, and move by the other. | `TestUnderSlightlyLongerWorkAHostGetsWhatItLostIfItIsCapped` |
+| 14,212 for 12,002, as the price fell after `--to` | The return of weight goes by the later epochs' settings. | `TestTheReturnOfWeightFollowsANewPrice` |
+| 4,842 for 4,778 in the first live epoch | Imported weight is rounded by itself, as in the rules. | `TestImportedWeightIsRoundedAsTheRulesDo` |
+| nothing for a host whose long lease had just ended | The span's first checkpoint shows it, and it is named. | `TestAHostThatIsDueBackFromALongLeaseIsNamed` |
 
 **Tests.** `TestALossIsWithinAHundredthOfWhatTheSameEpochsPayWithoutTheIncident` plays the real rules with and without an incident, beside ten kinds of change; `-incidents` sets the count. Also `TestFoundingWeightsAreNotTakenForScores`, `TestALeaseIsNoLossOnceTheWeightHasFaded` and `TestAHostsOwnAbsenceIsNoLoss`.
 
-Of 120 incidents (`-incidents 12`), 117 were within 1% for every host, or refused. Two gave nothing for a loss of 9, where an epoch pays thousands. One, in the first live epoch, gave 4,842 for 4,778. The likely cause is the rules' rounding of weights, which the twin does not repeat exactly (`TestKnownIssueASmallLossIsOffByOverAHundredth`). All of these have steady scores. [Uneven ones get too much](../testers-of-the-fixes.md#the-figures).
+**Cost.** An incident at a change of puzzle must be priced by hand. A host that happened to miss the epoch before gets nothing until it claims again. A span from epoch 1 is read twice. The amounts change if the price does while weights return, and `credit` then refuses a repeat under the same ID. A harm within a host's ordinary range gets nothing.
 
-**Cost.** An incident at a change of puzzle must be priced by hand. A host that happened to miss the epoch before gets nothing until it claims again. A span from epoch 1 is read twice.
+**What no method can do.**
 
-**Open.** A host that has shown no pace gets nothing until its first accepted claim. That includes one whose long lease ends in the incident (`TestKnownIssueAHostThatIsDueBackFromALongLeaseIsGivenNoLoss`). The return of weight is a forecast at the last epoch's prices.
+- An uneven host that misses an epoch leaves the same record whether it would have scored 900 or 1,100, so no amount is within 1% of both. To refuse would refuse every real incident, so it gets its usual pace (`TestKnownIssueAnUnevenHostsMissedEpochIsOnlyEstimated`).
+- A rising weight stops up to 4 short for good, so the difference grows without end: by 5 an epoch of 7,777 in `TestKnownIssueAWeightThatStopsShortIsNotMadeGood`. No one credit equals that.
+
+**Open.** If the units change while weights return, the rest is priced in the old ones (`TestKnownIssueTheReturnOfWeightIgnoresNewUnits`). The later epochs' own records would show it, once they have settled. A host that has shown no pace gets nothing until its first accepted claim.
 
 ## `explain` and `host status`
 

@@ -1,11 +1,10 @@
 package explain
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -32,52 +31,67 @@ func (l IncidentLoss) Total() uint64 {
 	return l.Unclaimed + l.Unchecked + l.LowScore + l.Votes + l.Weight + l.LaterWeight
 }
 
-// Incident returns what settled epochs first to last cost each host that lost anything, in order of key, and how many hosts had stopped before.
-// Of later epochs it reads only which classes go on, so the answer never changes. It tells progress of each of those epochs.
-func Incident(ctx context.Context, c *client.Client, first, last uint64, progress func(epochs uint64)) (_ []IncidentLoss, stopped int, _ error) {
-	after, err := c.GetEpoch(ctx, &pb.GetEpochRequest{Epoch: last + 1})
-	if err != nil {
-		return nil, 0, err
-	}
-	read := func(number uint64) (*pastEpoch, error) { return readPast(ctx, c, number, number >= first) }
-	return price(read, first, after.GetEpoch(), progress)
+// Prices is what an incident cost, as far as the record shows. Its lists are in order of key.
+type Prices struct {
+	// Losses has each host that surely lost anything. One that is in Unpriced may have lost more.
+	Losses   []IncidentLoss
+	Unpriced []Unpriced
+	// Stopped counts the hosts that had stopped before, and Uneven those with a dip that is ordinary for them.
+	Stopped, Uneven int
 }
 
-// price plays the epochs from first up to the one before after.
-func price(read func(number uint64) (*pastEpoch, error), first uint64, after *pb.Epoch, progress func(epochs uint64)) (_ []IncidentLoss, stopped int, err error) {
-	x := incident{first: first, twins: map[protocol.Key]*twin{}}
+// Incident returns what settled epochs first to last cost each host. It tells progress of each of those epochs.
+// Of later epochs it reads only the settings, so the answer stays the same while those do.
+func Incident(ctx context.Context, c *client.Client, first, last uint64, progress func(epochs uint64)) (Prices, error) {
+	later, err := readLater(ctx, c, last)
+	if err != nil {
+		return Prices{}, err
+	}
+	read := func(number uint64) (*pastEpoch, error) { return readPast(ctx, c, number, first) }
+	return price(read, first, later, progress)
+}
+
+// price plays the epochs from first up to the later ones, once by each reading.
+func price(read func(number uint64) (*pastEpoch, error), first uint64, later []*pb.Epoch, progress func(epochs uint64)) (Prices, error) {
+	last := later[0].GetNumber() - 1
+	one, other := newIncident(first, false), newIncident(first, true)
 	if first == 1 {
-		if x.twins, err = founders(read, after.GetNumber()-1); err != nil {
-			return nil, 0, err
+		found, err := founders(read, last)
+		if err != nil {
+			return Prices{}, err
+		}
+		for key, t := range found {
+			one.twins[key], other.twins[key] = t.clone(), t.clone()
 		}
 	}
-	for number := first - min(first-1, UsualEpochs); number < after.GetNumber(); number++ {
+	for number := first - min(first-1, UsualEpochs); number <= last; number++ {
 		past, err := read(number)
 		if err != nil {
-			return nil, 0, err
+			return Prices{}, err
 		}
-		if err := x.add(past); err != nil {
-			return nil, 0, err
+		if err := cmp.Or(one.add(past), other.add(past)); err != nil {
+			return Prices{}, err
 		}
 		if number >= first {
 			progress(1)
 		}
 	}
-	for _, t := range x.twins {
-		if t.stopped {
-			stopped++
-		}
-	}
-	return x.losses(after), stopped, nil
+	return agreed(one, other, later), nil
 }
 
 // incident is a network as it would have fared without one.
 type incident struct {
 	first uint64
-	twins map[protocol.Key]*twin
-	// epoch is the last that was added, and peaks has the twins' peak in each of its classes.
-	epoch *pb.Epoch
-	peaks map[string]uint64
+	// isOther says that it takes the other reading wherever the record allows two.
+	isOther bool
+	twins   map[protocol.Key]*twin
+	// epoch is the last that was added. peaks has the twins' peak in each of its classes, and totals their pace.
+	epoch         *pb.Epoch
+	peaks, totals map[string]uint64
+}
+
+func newIncident(first uint64, isOther bool) *incident {
+	return &incident{first: first, isOther: isOther, twins: map[protocol.Key]*twin{}, totals: map[string]uint64{}}
 }
 
 func (x *incident) add(past *pastEpoch) error {
@@ -90,9 +104,18 @@ func (x *incident) add(past *pastEpoch) error {
 			x.twins[key] = &twin{IncidentLoss: IncidentLoss{Key: host.GetKey()}}
 		}
 	}
+	for key, due := range past.due {
+		if x.twins[key] == nil {
+			x.twins[key] = &twin{IncidentLoss: IncidentLoss{Key: key[:]}}
+		}
+		x.twins[key].due = due
+	}
 	classes := map[string][]*twin{}
 	for key, t := range x.twins {
 		t.follow(past, key)
+		if number == x.first && x.first > 1 && x.isOther {
+			t.takeOtherPace()
+		}
 		classes[t.class] = append(classes[t.class], t)
 	}
 	peaks := map[string]uint64{}
@@ -123,6 +146,7 @@ func (x *incident) addClass(e *pb.Epoch, class string, twins []*twin) (peak uint
 			t.resume()
 			total += t.paceNow()
 		}
+		x.totals[class] = total
 		origin := &pb.TableOrigin{Params: protocol.ClassParams(x.epoch, class), PeakPace: x.peaks[class]}
 		peak = max(peak, protocol.NextPeak(e.GetParams(), protocol.CarriedPeak(e.GetParams(), origin), total))
 	}
@@ -139,16 +163,33 @@ func (x *incident) addClass(e *pb.Epoch, class string, twins []*twin) (peak uint
 	return peak
 }
 
-func (x *incident) losses(after *pb.Epoch) (all []IncidentLoss) {
+// finish adds to each twin what the return of its weight costs in some later epochs, and after them at the last one's prices.
+func (x *incident) finish(later []*pb.Epoch) {
+	rates := map[string][]protocol.Rate{}
+	for class := range x.peaks {
+		rates[class] = x.ratesIn(class, later)
+	}
 	for _, t := range x.twins {
-		if next := protocol.ClassParams(after, t.class); t.weight > 0 && next != nil && !next.GetTrial() {
-			e := protocol.InClass(x.epoch, t.class)
-			t.playRecovery(e, protocol.RateOf(e.GetParams(), x.peaks[t.class]))
-		}
-		if loss := t.net(); loss.Total() > 0 {
-			all = append(all, loss)
+		if t.weight > 0 && rates[t.class] != nil {
+			t.playRecovery(protocol.InClass(x.epoch, t.class), rates[t.class])
 		}
 	}
-	slices.SortFunc(all, func(a, b IncidentLoss) int { return bytes.Compare(a.Key, b.Key) })
-	return all
+}
+
+// ratesIn returns the twins' rate in the last epoch and in later ones, until their class ends or its units change.
+func (x *incident) ratesIn(class string, later []*pb.Epoch) []protocol.Rate {
+	origin := &pb.TableOrigin{Params: protocol.ClassParams(x.epoch, class), PeakPace: x.peaks[class]}
+	rates := []protocol.Rate{protocol.RateOf(origin.GetParams(), origin.GetPeakPace())}
+	for _, e := range later {
+		p := protocol.ClassParams(e, class)
+		if p == nil || p.GetTrial() {
+			return append(rates, protocol.Rate{})
+		}
+		if !protocol.SameUnits(origin.GetParams(), p) {
+			break
+		}
+		origin = &pb.TableOrigin{Params: p, PeakPace: protocol.NextPeak(p, protocol.CarriedPeak(p, origin), x.totals[class])}
+		rates = append(rates, protocol.RateOf(p, origin.GetPeakPace()))
+	}
+	return rates
 }

@@ -12,7 +12,7 @@ import (
 // lifeOf pays one host for some paces by the rules' formulas, and returns its net pay and its loss in epochs first to last.
 func lifeOf(weight uint64, paces []uint64, first, last uint64, edit func(epoch uint64, p *pb.Payout)) (paid, lost uint64) {
 	params := &pb.Params{RewardPerUnit: 10, Fee: 250}
-	x := incident{first: first, twins: map[protocol.Key]*twin{}}
+	x := newIncident(first, false)
 	for i := range 100 {
 		number, pace := uint64(i+1), paces[min(i, len(paces)-1)]
 		p := &pb.Payout{Pace: pace, Weight: weight, NextWeight: protocol.NextWeight(weight, pace), Reward: protocol.Reward(10, pace, weight, 0, 0)}
@@ -28,10 +28,8 @@ func lifeOf(weight uint64, paces []uint64, first, last uint64, edit func(epoch u
 		}
 		paid, weight = paid+p.GetReward()-p.GetFee(), p.GetNextWeight()
 	}
-	for _, l := range x.losses(x.epoch) {
-		lost += l.Total()
-	}
-	return paid, lost
+	x.finish([]*pb.Epoch{x.epoch})
+	return paid, x.twins[protocol.Key{}].net().Total()
 }
 
 func TestALossIsWhatTheSameHostWouldHaveBeenPaidMore(t *testing.T) {
@@ -108,8 +106,8 @@ func priceOf(first uint64, payouts ...*pb.Payout) (lost uint64, _ error) {
 		past.hosts[protocol.Key{}] = host
 		return past, nil
 	}
-	all, _, err := price(read, first, &pb.Epoch{Number: uint64(len(payouts)) + 1, Params: params}, func(uint64) {})
-	for _, l := range all {
+	all, err := price(read, first, []*pb.Epoch{{Number: uint64(len(payouts)) + 1, Params: params}}, func(uint64) {})
+	for _, l := range all.Losses {
 		lost += l.Total()
 	}
 	return lost, err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -33,7 +32,7 @@ const (
 	slowed
 	neverVotes
 	mishaps
-	// halved is never drawn, since under doubled work it looks exactly like a capped host.
+	// halved is never drawn, so that each seed keeps its incident.
 	halved
 )
 
@@ -164,6 +163,8 @@ type story struct {
 	harm            []mishap
 	// vary, if set, changes an epoch's scores, with or without the incident.
 	vary func(epoch uint64, scores []uint64)
+	// unpriced has the hosts that must be named, and may then get less than they lost.
+	unpriced []int
 }
 
 func (s story) play(t *testing.T, harm []mishap) *market {
@@ -185,14 +186,25 @@ func (s story) play(t *testing.T, harm []mishap) *market {
 		if s.renewsHost && number >= s.at {
 			m.Hosts[0].Class = "gpu"
 		}
+		var before []*pb.Account
+		for _, h := range m.Hosts {
+			before = append(before, m.Open().Account(h.Name))
+		}
 		m.playEpoch(scores, now)
+		if number == s.first {
+			m.past[number].due = map[protocol.Key]uint64{}
+			m.past[number].noteExcuses(before)
+		}
 	}
 	return m
 }
 
-func (s story) losses(m *market) ([]IncidentLoss, error) {
-	losses, _, err := price(func(number uint64) (*pastEpoch, error) { return m.past[number], nil }, s.first, m.past[s.last+1].epoch, func(uint64) {})
-	return losses, err
+func (s story) losses(m *market) (Prices, error) {
+	var later []*pb.Epoch
+	for number := s.last + 1; m.past[number] != nil; number++ {
+		later = append(later, m.past[number].epoch)
+	}
+	return price(func(number uint64) (*pastEpoch, error) { return m.past[number], nil }, s.first, later, func(uint64) {})
 }
 
 // misses tells of each host that is given over a hundredth more or less than it lost.
@@ -207,12 +219,16 @@ func (s story) misses(t *testing.T) (all []string) {
 	}
 	for i, h := range hit.Hosts {
 		var got float64
-		for _, l := range losses {
+		isUnpriced := slices.ContainsFunc(losses.Unpriced, func(u Unpriced) bool { return bytes.Equal(u.Key, h.Public()) })
+		if isUnpriced != slices.Contains(s.unpriced, i) {
+			all = append(all, fmt.Sprintf("host %d is unpriced: %t", i, isUnpriced))
+		}
+		for _, l := range losses.Losses {
 			if bytes.Equal(l.Key, h.Public()) {
 				got = float64(l.Total())
 			}
 		}
-		if want := max(spared.paid[i]-hit.paid[i], 0); math.Abs(got-want) > want/100 {
+		if want := max(spared.paid[i]-hit.paid[i], 0); got-want > want/100 || !isUnpriced && want-got > want/100 {
 			all = append(all, fmt.Sprintf("host %d lost %.0f, and is given %.0f", i, want, got))
 		}
 	}

@@ -20,10 +20,24 @@ type twin struct {
 	stopped bool
 	// pace is its usual one. weight is the twin's in the next epoch, and realWeight the host's.
 	pace, weight, realWeight uint64
+	// least is the lowest pace that is ordinary for it, and dipped says that it has had such a one below its usual pace.
+	least  uint64
+	dipped bool
+	// doubt says why the record allows another pace, if it does.
+	doubt string
+	// due is the epoch in which its excuse is over. missedReturn says that it then had no pace, and no usual one.
+	due          uint64
+	missedReturn bool
 	// host is the real one in the latest epoch, or nil if it had no part there.
 	host *pb.HostRecord
 	// away says that an excuse or a ban covered that epoch.
 	away bool
+}
+
+func (t *twin) clone() *twin {
+	c := *t
+	c.paces = slices.Clone(t.paces)
+	return &c
 }
 
 // follow takes the real host's part in an epoch. One whose weight has faded has no record, and stays away if it was.
@@ -42,7 +56,9 @@ func (t *twin) follow(past *pastEpoch, key protocol.Key) {
 }
 
 // end is for a host whose weight has ended for reasons of its own.
-func (t *twin) end() { *t = twin{IncidentLoss: t.IncidentLoss, gain: t.gain, class: t.class} }
+func (t *twin) end() {
+	*t = twin{IncidentLoss: t.IncidentLoss, gain: t.gain, class: t.class, doubt: t.doubt, missedReturn: t.missedReturn}
+}
 
 // observe takes an epoch before the incident. A host that was excused in all has its kept weight for a pace.
 func (t *twin) observe(e *pb.Epoch) {
@@ -61,10 +77,10 @@ func (t *twin) observe(e *pb.Epoch) {
 	}
 }
 
-// learn takes a usual epoch. The usual pace is the median, so one bad epoch does not lower it.
+// learn takes a usual epoch.
 func (t *twin) learn(p *pb.Payout) {
 	t.paces = append(t.paces, p.GetPace())
-	t.pace = slices.Sorted(slices.Values(t.paces))[len(t.paces)/2]
+	t.setUsual(t.paces[max(len(t.paces)-recentEpochs, 0):])
 	t.done += p.GetSlotsDone()
 	t.owed += p.GetSlotsOwed()
 }
@@ -88,7 +104,7 @@ func (t *twin) atFault() bool {
 // paceNow returns the twin's pace in the latest epoch.
 func (t *twin) paceNow() uint64 {
 	shown := t.host.GetPayout().GetPace()
-	if t.stopped || t.away || t.atFault() {
+	if t.stopped || t.away || t.atFault() || t.least > 0 && shown >= t.least {
 		return shown
 	}
 	return max(t.pace, shown)
@@ -101,6 +117,8 @@ func (t *twin) play(e *pb.Epoch, rate protocol.Rate) {
 		t.weight, t.realWeight = 0, 0
 		return
 	}
+	t.dipped = t.dipped || 0 < t.least && t.least <= pace && pace < t.pace
+	t.missedReturn = t.missedReturn || e.GetNumber() == t.due && t.pace == 0 && p.GetPace() == 0 && !t.atFault()
 	weight := t.weight
 	if hasUnits(e) {
 		weight = max(weight, protocol.PaidWeight(p))
@@ -115,8 +133,13 @@ func (t *twin) play(e *pb.Epoch, rate protocol.Rate) {
 	case p.GetExcused() && pace < weight:
 		t.weight, t.realWeight = weight, nextPaidWeight(p)
 	default:
-		t.weight, t.realWeight = protocol.NextWeight(weight, pace), nextPaidWeight(p)
+		t.weight, t.realWeight = nextOfParts(weight, p.GetExcusedWeight(), pace), nextPaidWeight(p)
 	}
+}
+
+// nextOfParts is NextWeight for a weight of which a part is excused. The rules round each part by itself.
+func nextOfParts(weight, excused, pace uint64) uint64 {
+	return protocol.NextWeight(beyond(weight, excused), pace) + protocol.NextWeight(min(weight, excused), 0)
 }
 
 // nextPaidWeight returns the weight by which the next epoch pays a host. An excuse keeps it whole.
@@ -159,24 +182,27 @@ func (t *twin) usualDuties(p *pb.Payout) (done, owed uint64) {
 
 func beyond(a, b uint64) uint64 { return a - min(a, b) }
 
-// playRecovery plays the epochs after the last, at a rate and the usual pace, until the real weight has stopped rising.
-func (t *twin) playRecovery(last *pb.Epoch, rate protocol.Rate) {
+// playRecovery plays the epochs after the last at the usual pace, until the real weight has stopped rising.
+// rates has the last epoch's and those that are known since.
+func (t *twin) playRecovery(last *pb.Epoch, rates []protocol.Rate) {
 	if t.stopped {
 		return
 	}
-	pace, faded := max(t.pace, t.host.GetPayout().GetPace()), t.realWeight
+	p := t.host.GetPayout()
+	pace, faded, excused := max(t.pace, p.GetPace()), t.realWeight, protocol.NextWeight(p.GetExcusedWeight(), 0)
 	// A table that only stands, since it would be empty, carries nothing into the next.
 	carries := hasUnits(last)
-	for faded < min(t.weight, pace) {
+	for since := 1; faded < min(t.weight, pace); since++ {
+		rate := rates[min(since, len(rates)-1)]
 		t.LaterWeight += rate.Reward(pace, t.weight, t.done, t.owed) - rate.Reward(pace, faded, t.done, t.owed)
-		next := protocol.NextWeight(faded, pace)
+		next := nextOfParts(faded, excused, pace)
 		if !carries {
 			next, carries = protocol.NextWeight(0, pace), true
 		}
-		if next == faded {
+		if next == faded && excused == 0 {
 			return
 		}
-		faded, t.weight = next, protocol.NextWeight(t.weight, pace)
+		faded, t.weight, excused = next, nextOfParts(t.weight, excused, pace), protocol.NextWeight(excused, 0)
 	}
 }
 

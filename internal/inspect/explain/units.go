@@ -2,15 +2,14 @@ package explain
 
 import (
 	"fmt"
-	"math"
 
 	"kestrelgrid.example/assay/internal/ledger"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// tolerance is how far the scores after a change of units may be from those that are expected.
-const tolerance = 0.01
+// A new cost or work phase is small if it moves scores by at most this part. Hosts may fit neither reading, if only some are capped.
+const smallChangeDivisor = 10
 
 // hasUnits reports whether a settled epoch's weights are known to be in the units of its scores. Those that stand may be in any.
 func hasUnits(e *pb.Epoch) bool {
@@ -25,20 +24,22 @@ func (x *incident) convert(e *pb.Epoch, class string, twins []*twin) error {
 		return nil
 	case e.GetNumber() < x.first || now.GetTrial():
 		for _, t := range twins {
-			t.paces, t.pace, t.weight, t.realWeight = nil, 0, 0, 0
+			t.paces, t.pace, t.least, t.weight, t.realWeight = nil, 0, 0, 0, 0
 		}
 		return nil
 	case was.GetPuzzle() != now.GetPuzzle():
 		return x.refuseUnits(e, class, "a new puzzle, so earlier scores do not show what hosts would have scored")
 	}
-	follows, isKnown := scoresFollow(was, now, twins)
-	if !isKnown {
-		return x.refuseUnits(e, class, "a new cost or work phase, and its claims do not show what that does to a usual score")
+	const anyScore = 1 << 20
+	if !within(anyScore, ledger.InUnitsOf(now, was, anyScore), smallChangeDivisor) {
+		return x.refuseUnits(e, class, "a new cost or work phase, and the record does not show whose score is capped")
 	}
+	// By one reading scores stay as they were, as under --max-score. By the other they move as weights do.
 	for _, t := range twins {
 		t.weight, t.realWeight = ledger.InUnitsOf(now, was, t.weight), ledger.InUnitsOf(now, was, t.realWeight)
-		if follows {
-			t.pace = ledger.InUnitsOf(now, was, t.pace)
+		if x.isOther {
+			t.pace, t.least = ledger.InUnitsOf(now, was, t.pace), ledger.InUnitsOf(now, was, t.least)
+			t.doubt = "the cost or work phase changed, and its score may be capped"
 		}
 	}
 	return nil
@@ -50,30 +51,6 @@ func (x *incident) refuseUnits(e *pb.Epoch, class, why string) error {
 		advice = fmt.Sprintf("price those before it with --to %d", e.GetNumber()-1)
 	}
 	return fmt.Errorf("%w: in epoch %d, class %s has %s; %s", ErrNoPrice, e.GetNumber(), protocol.ClassName(class), why, advice)
-}
-
-// scoresFollow reports whether a new cost or work phase moves scores as it moves weights, or leaves them exactly as they were, as --max-score does.
-// The hosts that have a pace tell which. If they fit neither, or there are none, it is not known.
-// Nor is it if the change lowers scores and a host is missing, since the cap of those that claimed says nothing of its own room.
-func scoresFollow(was, now *pb.Params, twins []*twin) (follows, isKnown bool) {
-	var shown, offMoved, offUnmoved float64
-	mayHaveFallen := false
-	for _, t := range twins {
-		pace, moved := float64(t.host.GetPayout().GetPace()), ledger.InUnitsOf(now, was, t.pace)
-		switch {
-		case t.away:
-		case pace == 0:
-			mayHaveFallen = mayHaveFallen || !t.stopped && moved < t.pace
-		case len(t.paces) > 0:
-			shown += pace
-			offMoved += math.Abs(pace - float64(moved))
-			offUnmoved += math.Abs(pace - float64(t.pace))
-		}
-	}
-	if offUnmoved == 0 {
-		return false, shown > 0 && !mayHaveFallen
-	}
-	return true, offMoved < tolerance*shown
 }
 
 // founders returns the twins for an incident that begins with the network. Founding weights may be in any unit, so the incident's own epochs must show what is usual.
@@ -103,6 +80,7 @@ func founders(read func(number uint64) (*pastEpoch, error), last uint64) (map[pr
 			}
 			if p.GetPace() > 0 {
 				t.learn(p)
+				t.setUsual(t.paces)
 				t.stopped, hasPace = false, true
 			}
 		}

@@ -1,7 +1,6 @@
 package payout
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // The record loses debits if its network is founded from too early a backup, and the folder if it is put back from a copy.
@@ -135,7 +133,7 @@ func (r *run) checkPlan(ctx context.Context, h heading) error {
 	return r.restore(ctx, h.Number, past)
 }
 
-// findGaps looks for files that are missing before the newest. Those that are older than the watch may have been removed on purpose.
+// findGaps looks for files that are missing before the newest. Those that are older than the watch are left to findNeeded.
 func (r *run) findGaps(ctx context.Context) error {
 	made := map[uint64]time.Time{}
 	for _, h := range r.headings {
@@ -229,7 +227,7 @@ func (r *run) readBack(ctx context.Context, number uint64, past *pb.PastOrder) (
 	}
 	p := newPayout(number, salt, rows, nil, stamp)
 	// One that was planned for an earlier network may have been sent long before this debit.
-	p.Undated = salt != nil && !bytes.Equal(salt, protocol.NetworkID(r.Payer.Client.Network()))
+	p.Undated = p.Salt != nil && !p.Salt.isFor(r.networkID)
 	p.markDebited(r.network, past.GetShort())
 	return p, nil
 }

@@ -16,7 +16,8 @@ import (
 	"kestrelgrid.example/assay/internal/support/proctree"
 )
 
-// callLock is the file whose lock all the processes of a call inherit, so that no call overlaps one that was cut short.
+// All the processes of a call inherit two locks, so that no call overlaps one that was cut short. One is on the file callLock.
+// The other is on the folder's parent, which is still the same once the folder has been replaced.
 const callLock = "bank-lock"
 
 // Bank is a market's own program, which docs/payouts.md describes.
@@ -94,12 +95,17 @@ func copyAll(to io.Writer, file *os.File) error {
 
 // runAlone runs a program once nothing is left of an earlier call that was cut short.
 func runAlone(ctx context.Context, f folder, program *exec.Cmd) error {
-	lock, err := awaitEarlierCall(ctx, f)
+	outer, err := awaitEarlierCall(ctx, "the folder that holds "+string(f), func() (*os.File, error) { return disk.LockParent(ctx, string(f)) })
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
-	program.ExtraFiles = []*os.File{lock}
+	defer outer.Close()
+	inner, err := awaitEarlierCall(ctx, f.path(callLock), func() (*os.File, error) { return disk.LockInside(ctx, string(f), callLock) })
+	if err != nil {
+		return err
+	}
+	defer inner.Close()
+	program.ExtraFiles = []*os.File{outer, inner}
 	tree, err := proctree.Start(program)
 	if err != nil {
 		return err
@@ -116,19 +122,19 @@ func runAlone(ctx context.Context, f folder, program *exec.Cmd) error {
 		tree.Kill()
 		return err
 	}
-	// The program has ended by itself, so a helper that it has left running is no reason to wait. The next call locks a new file.
+	// The program has ended by itself, so a helper that it has left running is no reason to wait.
 	tree.Release()
-	return errors.Join(err, os.Remove(f.path(callLock)))
+	return errors.Join(err, disk.Unlock(inner), disk.Unlock(outer))
 }
 
-func awaitEarlierCall(ctx context.Context, f folder) (*os.File, error) {
+func awaitEarlierCall(ctx context.Context, what string, take func() (*os.File, error)) (*os.File, error) {
 	for {
-		lock, err := disk.LockInside(ctx, string(f), callLock)
+		lock, err := take()
 		if !errors.Is(err, disk.ErrLocked) {
 			return lock, err
 		}
 		if ctx.Err() != nil {
-			return nil, fmt.Errorf("the bank's program of an earlier run still has %s open, or a process that it started has", f.path(callLock))
+			return nil, fmt.Errorf("the bank's program of an earlier run still has %s open, or a process that it started has", what)
 		}
 	}
 }

@@ -20,6 +20,11 @@ func (r *run) isWatched(h heading) bool {
 	return h.LastLook.Before(h.LastNews.Add(r.Watch)) || h.LastLook.IsZero()
 }
 
+// isUnwatched reports whether the bank may have forgotten a return since it was last asked about a payout that was being watched.
+func (r *run) isUnwatched(h heading) bool {
+	return !h.LastLook.IsZero() && r.isWatched(h) && !r.isRecent(h.LastLook)
+}
+
 // deliver holds a debited payout against the record and the bank, and takes each payment's next step.
 // It fails only if the folder does, the keepers give no answer, or the two differ.
 func (r *run) deliver(ctx context.Context, p *payout) error {
@@ -31,7 +36,7 @@ func (r *run) deliver(ctx context.Context, p *payout) error {
 	before, paymentsBefore := p.heading, snapshot(p)
 	r.markAfterReturns(p)
 	err := r.deliverAll(ctx, p, asked)
-	if err == nil && wasWatched && !r.isRecent(p.LastNews) {
+	if err == nil && wasWatched {
 		p.LastLook = began
 	}
 	if err != nil && !client.Retryable(err) && !errors.Is(err, ErrMismatch) {
@@ -105,8 +110,16 @@ func (r *run) deliverSome(ctx context.Context, p *payout, date time.Time, paymen
 		due[next] = append(due[next], m)
 		return next
 	}
+	var settled []*payment
 	for _, m := range payments {
 		apply(m)
+		// An older copy of the folder would know only what the record and the bank say.
+		if f := known[m]; m.Settled != f.file.Settled && f.bank == nil && f.record.isRecent && !r.answers.settled.hasID(m) {
+			settled = append(settled, m)
+		}
+	}
+	if err := r.markSettled(ctx, settled); err != nil {
+		return err
 	}
 	sendable, homeless, err := r.addressed(ctx, due[send])
 	if err != nil {
@@ -146,7 +159,7 @@ func (r *run) gather(ctx context.Context, p *payout, date time.Time, payments []
 	for _, m := range payments {
 		known[m] = facts{
 			record: onRecord{isDebited: true, isRecent: p.isNew || r.isRecent(date)}, bank: words[plainID(m.ID)], file: *m,
-			isScripts: p.Number == 0, vouched: r.Send.has(p, m), hasHeir: r.heirOf(m) != "",
+			isScripts: p.Number == 0, isUnwatched: m.Unwatched || r.isUnwatched(p.heading), vouched: r.answers.send.has(p, m), hasHeir: r.heirOf(m) != "",
 		}
 	}
 	if p.isNew {
@@ -161,16 +174,12 @@ func (r *run) gather(ctx context.Context, p *payout, date time.Time, payments []
 		isListed := slices.ContainsFunc(returnIDs(p, m), func(id string) bool { return r.orders.has[id] })
 		if isListed && m.State == returned {
 			known[m] = known[m].with(itsReturn)
-		} else if isListed || next == send || next == giveBack {
+		} else if isListed || next == send || next == giveBack || next == name && known[m].isUnsent() {
 			unclear = append(unclear, m)
 		}
 	}
-	credits, err := r.creditsOf(ctx, p, unclear)
-	if err != nil {
+	if err := r.lookUp(ctx, p, unclear, known); err != nil {
 		return nil, err
-	}
-	for i, m := range unclear {
-		known[m] = known[m].with(credits[i])
 	}
 	if mightSend {
 		if err := r.repeatDebit(ctx, p); err != nil {
@@ -183,26 +192,40 @@ func (r *run) gather(ctx context.Context, p *payout, date time.Time, payments []
 	}
 	for m, f := range known {
 		f.record.isDebited, f.record.isRecent = mightSend, f.record.isRecent && r.isRecent(date)
+		f.isUnwatched = f.isUnwatched || r.isUnwatched(p.heading)
 		known[m] = f
 	}
 	return known, nil
 }
+
+// isUnsent reports whether neither the bank nor the folder knows that a payment was made.
+func (f facts) isUnsent() bool { return f.bank == nil && f.file.State == debited }
 
 func (f facts) with(c credit) facts {
 	f.record.credit = c
 	return f
 }
 
-func (r *run) creditsOf(ctx context.Context, p *payout, payments []*payment) ([]credit, error) {
-	credits := make([]credit, len(payments))
-	errs := askAll(payments, func(i int, m *payment) (err error) {
-		credits[i], err = r.creditOf(ctx, p, m)
+// lookUp adds what the record has under the IDs of some payments.
+func (r *run) lookUp(ctx context.Context, p *payout, payments []*payment, known map[*payment]facts) error {
+	found := make([]facts, len(payments))
+	errs := askAll(payments, func(i int, m *payment) error {
+		credit, err := r.creditOf(ctx, p, m)
+		found[i] = known[m].with(credit)
+		if err != nil || !found[i].isUnsent() {
+			return err
+		}
+		mark, err := r.Payer.PastDebit(ctx, settledID(m.ID))
+		found[i].record.isSettled = mark != nil
 		return err
 	})
 	if err := cmp.Or(errs...); err != nil {
-		return nil, fmt.Errorf("the record's returns: %w", err)
+		return fmt.Errorf("the record's returns: %w", err)
 	}
-	return credits, nil
+	for i, m := range payments {
+		known[m] = found[i]
+	}
+	return nil
 }
 
 // note writes a verdict into a payment, names it if need be, and returns the step that is left to take.
@@ -216,11 +239,11 @@ func (r *run) note(p *payout, m *payment, v verdict) step {
 			r.Sent.add(m)
 		}
 	}
-	m.Doubt = ""
+	m.Doubt, m.Unwatched = "", v.why == whyUnwatched
 	switch {
 	case v.why == "":
 		return v.step
-	case r.Settled.has(p, m):
+	case r.answers.settled.has(p, m):
 		m.Settled = v.why
 		return rest
 	case v.step == dispute:
@@ -231,13 +254,13 @@ func (r *run) note(p *payout, m *payment, v verdict) step {
 }
 
 // heedSettled reports whether --settled keeps a payment from being sent. A payment's ID goes before its payout's number.
-// The number may be meant only for the payout's other payments, so it settles none that could be sent.
+// The number may be meant only for the payout's other payments, so it settles none that could be sent. Nor does an item that is used up.
 func (r *run) heedSettled(p *payout, m *payment) bool {
 	switch {
-	case r.Settled.hasID(m):
+	case r.answers.settled.hasID(m):
 		m.Settled = "does not report it"
-	case r.Settled.hasPayout(p.heading) && !r.Send.hasID(m):
-		r.unfinished("%s is not sent while --settled has its payout: give --settled with its ID if it was paid, or else leave its payout out", describe(p, m))
+	case r.Settled.hasID(m), r.Settled.hasPayout(p.heading) && !r.answers.send.hasID(m):
+		r.unfinished("%s is not sent while --settled covers it: give a new --settled with its ID if it was paid, or else leave it out", describe(p, m))
 	default:
 		return false
 	}

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	fileFormat = 2
+	fileFormat = 3
 	fileSuffix = ".payout"
 	// caughtUpFile has the last time at which all that could be paid was in some payout.
 	caughtUpFile = "caught-up"
@@ -98,8 +98,10 @@ func readPayout(path string, withPayments bool) (*payout, error) {
 // dropGuesses takes out of a payout what version 7 wrote without the word of the record or the bank.
 func (p *payout) dropGuesses() {
 	p.LastLook = time.Time{} // a machine's wrong clock may have ended the watch
-	// Its --reconcile called an old payout sent, and gave both times the same value. Any word of the bank's would have been later.
-	if p.Number == 0 || !p.LastNews.Equal(p.Made) {
+	// Its --reconcile called an old payout sent, and gave both times the same value from the record. Only a return can have moved one since.
+	isReadBack := p.Made.Equal(p.Made.Truncate(time.Millisecond)) // a machine's clock is finer
+	mayBeGuessed := p.LastNews.Equal(p.Made) || isReadBack && len(p.in(bounced, returned)) > 0
+	if p.Number == 0 || !mayBeGuessed {
 		return
 	}
 	for _, m := range p.in(sent) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/operator/csvfile"
-	"kestrelgrid.example/assay/internal/support/canon"
 	"kestrelgrid.example/assay/protocol"
 )
 
@@ -47,6 +46,8 @@ type payment struct {
 	Doubt string `json:"doubt,omitempty"`
 	// Settled is the doubt that the operator has settled by hand, if any.
 	Settled string `json:"settled,omitempty"`
+	// Unwatched is set while it is named because the bank may have forgotten its return.
+	Unwatched bool `json:"unwatched,omitempty"`
 	// AfterReturn is set if the account's previous payment has come back.
 	AfterReturn bool `json:"after_return,omitempty"`
 	// ReturnedTo is the account that the operator has chosen for the return, if any.
@@ -71,7 +72,7 @@ func (k *key) UnmarshalText(text []byte) error {
 
 // isOpen reports whether a later run has work to do for the payment.
 func (m *payment) isOpen() bool {
-	return m.Doubt != "" || m.Settled == "" && m.State != short && m.State != sent && m.State != returned
+	return m.Doubt != "" || m.Settled == "" && (m.Unwatched || m.State != short && m.State != sent && m.State != returned)
 }
 
 // heading is all of a payout but its payments. It is the first line of the file, so that a run need read no more of an old one.
@@ -81,8 +82,8 @@ type heading struct {
 	ID string `json:"id"`
 	// Number counts from 1. A payout that was taken over from a script has none.
 	Number uint64 `json:"number,omitempty"`
-	// Salt is the ID of the network for which it was planned. The debit and each payment's ID cover it. Format 1 has none.
-	Salt []byte `json:"salt,omitempty"`
+	// Salt is covered by the debit, and gives the payments' IDs. Format 1 has none.
+	Salt salt `json:"salt,omitempty"`
 	// Made is no later than any call that can have sent a payment, unless Undated is set. From format 2 on, all times are the record's.
 	Made    time.Time `json:"made"`
 	Undated bool      `json:"undated,omitempty"`
@@ -95,11 +96,13 @@ type heading struct {
 	Unreadable string `json:"unreadable,omitempty"`
 	// GuessedID is set if only the name of a script's file says what the debit's ID was.
 	GuessedID bool `json:"guessed_id,omitempty"`
-	// LastNews is when the bank last said something new of a payment, and LastLook when it was asked about all once the watch was over.
+	// LastNews is when the bank last said something new of a payment, and LastLook when it was last asked about all.
 	LastNews time.Time `json:"last_news,omitzero"`
 	LastLook time.Time `json:"last_look,omitzero"`
 	// Finished is set while no payment is open.
 	Finished bool `json:"finished"`
+	// Needed has the IDs of all payouts whose files later runs needed, when a run last ended with this as the newest. It is nil if none has.
+	Needed []string `json:"needed,omitzero"`
 }
 
 type payout struct {
@@ -110,21 +113,16 @@ type payout struct {
 }
 
 // numberedID is the ID of a payout's debit. Since the numbers have no gaps, the record shows whether a folder lacks the last ones.
-func numberedID(number uint64) string { return fmt.Sprint("payouts run ", number) }
+func numberedID(number uint64) string { return fmt.Sprint(numberedPrefix, number) }
+
+const numberedPrefix = "payouts run "
 
 // newPayout takes what each row's address stands for, by key.
-func newPayout(number uint64, salt []byte, rows []csvfile.Amount, addresses map[string]string, now time.Time) *payout {
-	// Many banks take IDs of up to 35 characters.
-	const idBytes = 16
-	p := &payout{heading: heading{ID: numberedID(number), Number: number, Salt: salt, Made: now}}
+func newPayout(number uint64, s salt, rows []csvfile.Amount, addresses map[string]string, now time.Time) *payout {
+	p := &payout{heading: heading{ID: numberedID(number), Number: number, Salt: s, Made: now, LastNews: now, LastLook: now}}
 	for _, row := range rows {
-		// The record alone gives the same ID again, should the folder be lost.
-		id := canon.New("payment").Text(p.ID).Bytes(row.Key).Uint(row.Amount).Text(row.Address)
-		if salt != nil {
-			id = id.Bytes(salt)
-		}
 		p.payments = append(p.payments, &payment{
-			ID: hex.EncodeToString(id.Sum()[:idBytes]), Account: key(row.Key), Amount: row.Amount,
+			ID: s.paymentID(number, row), Account: key(row.Key), Amount: row.Amount,
 			Signed: row.Address, Address: addresses[string(row.Key)], State: planned,
 		})
 	}

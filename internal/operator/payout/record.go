@@ -116,7 +116,7 @@ func (r *run) isReturn(ctx context.Context, id string, m *payment) (bool, error)
 	if is, err := isTo(csvfile.Amount{Key: m.Account[:]}); is || err != nil {
 		return is, err
 	}
-	heir := r.heirOf(m)
+	heir := r.otherHeirOf(m)
 	if heir == "" {
 		machine, err := r.machineOf(ctx, m)
 		if machine.GetName() == "" {

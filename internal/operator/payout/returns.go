@@ -41,19 +41,19 @@ func (r *run) giveBack(ctx context.Context, p *payout, payments []*payment) (noA
 	return noAnswer
 }
 
-// askAll returns the outcome of a call to the record for each payment. Once one has got no answer, the rest get its error, as each would wait as long.
-func askAll(payments []*payment, ask func(int, *payment) error) []error {
-	errs := make([]error, len(payments))
+// askAll returns the outcome of a call to the record for each item. Once one has got no answer, the rest get its error, as each would wait as long.
+func askAll[T any](items []T, ask func(int, T) error) []error {
+	errs := make([]error, len(items))
 	var noAnswer atomic.Pointer[error]
 	var calls errgroup.Group
 	calls.SetLimit(callsAtOnce)
-	for i, m := range payments {
+	for i, item := range items {
 		calls.Go(func() error {
 			if earlier := noAnswer.Load(); earlier != nil {
 				errs[i] = *earlier
 				return nil
 			}
-			errs[i] = ask(i, m)
+			errs[i] = ask(i, item)
 			if client.Retryable(errs[i]) {
 				noAnswer.Store(&errs[i])
 			}
@@ -66,6 +66,14 @@ func askAll(payments []*payment, ask func(int, *payment) error) []error {
 
 // heirOf returns the account that the operator has chosen for a payment's return, if any.
 func (r *run) heirOf(m *payment) string { return cmp.Or(r.ReturnTo[m.ID], m.ReturnedTo) }
+
+// otherHeirOf is heirOf, but empty for the payment's own key. That may have no account left, and a credit by key opens one.
+func (r *run) otherHeirOf(m *payment) string {
+	if heir := r.heirOf(m); heir != m.Account.String() {
+		return heir
+	}
+	return ""
+}
 
 func returnRows(m *payment, to csvfile.Amount) []csvfile.Amount {
 	to.Amount, to.Earnings = m.Amount, true
@@ -80,7 +88,7 @@ func (r *run) credit(ctx context.Context, p *payout, m *payment) error {
 		_, err := r.Returner.Transfer(ctx, returnIDs(p, m)[0], returnRows(m, to), operator.Credit)
 		return err
 	}
-	if heir := r.heirOf(m); heir != "" {
+	if heir := r.otherHeirOf(m); heir != "" {
 		return give(csvfile.Amount{Name: heir})
 	}
 	refusal := give(csvfile.Amount{Key: m.Account[:]})

@@ -9,6 +9,8 @@ type onRecord struct {
 	// isRecent is set if the debit is known to be younger than the watch, so that the bank must still know the ID if it ever had it.
 	isRecent bool
 	credit   credit
+	// isSettled is set if the operator has said, to a run with any folder, that it needs nothing more.
+	isSettled bool
 }
 
 // credit says what the record has under the ID of a payment's return.
@@ -27,7 +29,7 @@ func maySend(record onRecord, bank *word, vouched bool) bool {
 	if !record.isDebited || record.credit == itsReturn || bank != nil {
 		return false
 	}
-	return vouched || record.isRecent && record.credit == noCredit
+	return vouched || record.isRecent && record.credit == noCredit && !record.isSettled
 }
 
 // facts are all that is known of one payment.
@@ -38,7 +40,9 @@ type facts struct {
 	file payment
 	// isScripts is set if an older script made the payment, and may have had its return credited under any ID.
 	isScripts bool
-	// vouched and hasHeir are set if the operator gives --send or --return-to for it.
+	// isUnwatched is set if the bank was not asked for so long that it may have forgotten a return.
+	isUnwatched bool
+	// vouched and hasHeir are set if the operator gives --return-to, or a --send that no earlier run had, for it.
 	vouched, hasHeir bool
 }
 
@@ -86,7 +90,11 @@ func (f facts) weigh() verdict {
 	case f.bank != nil, was == bounced:
 		return f.weighReturn()
 	}
-	return f.weighSilence()
+	v := f.weighSilence()
+	if v.step == name && f.hasHeir { // the operator has found the return in the bank's older books
+		return verdict{state: bounced, step: giveBack}
+	}
+	return v
 }
 
 // contradiction says how the bank's word differs from the record, or from an earlier word.
@@ -120,11 +128,17 @@ func (f facts) weighReturn() verdict {
 	return verdict{state: bounced, step: giveBack}
 }
 
+const whyUnwatched = "no longer reports it, and was not asked for longer than --watch: see in its books whether it came back, and give --return-to if so, or else --settled"
+
 // weighSilence is for a payment that the bank does not report, and that is not known to have come back.
 func (f facts) weighSilence() verdict {
 	const advice = ": see in its books whether it was paid, and give --settled if so, or else --send"
 	switch was := f.file.State; {
-	case f.file.Settled != "", was == sent && !f.record.isRecent:
+	case f.file.Settled != "":
+		return verdict{state: was}
+	case was == sent && f.isUnwatched:
+		return verdict{was, name, whyUnwatched}
+	case was == sent && !f.record.isRecent:
 		return verdict{state: was}
 	case was == sent:
 		return verdict{was, name, "has sent it, and no longer reports it: have its program say sent or returned, or give a shorter --watch"}
@@ -132,6 +146,8 @@ func (f facts) weighSilence() verdict {
 		return verdict{was, name, "had it as pending, and no longer reports it" + advice}
 	case maySend(f.record, f.bank, f.vouched):
 		return verdict{state: debited, step: send}
+	case f.record.isSettled:
+		return verdict{was, name, "does not report it, and the record has a --settled for it that this folder lacks: give that again if it was paid by hand, or else --send"}
 	case f.record.credit == otherCredit:
 		return verdict{was, name, "does not report it, and the record has an order under its ID that may be its return" + advice}
 	case !f.record.isRecent:

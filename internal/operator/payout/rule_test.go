@@ -1,7 +1,6 @@
 package payout
 
 import (
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -26,7 +25,7 @@ var bankWords = map[string]*word{
 // everyCase yields each state of the record, the bank and the folder, with each word of the operator's.
 func everyCase() iter.Seq2[string, facts] {
 	states, said := []state{debited, pending, sent, bounced, returned}, slices.Sorted(maps.Keys(bankWords))
-	const credits, switches = 3, 7
+	const credits, switches = 3, 9
 	return func(yield func(string, facts) bool) {
 		for left := range len(states) * len(said) * credits << switches {
 			pick := func(of int) (digit int) {
@@ -36,11 +35,11 @@ func everyCase() iter.Seq2[string, facts] {
 			either := func() bool { return pick(2) == 1 }
 			says := said[pick(len(said))]
 			f := facts{
-				record: onRecord{isDebited: either(), isRecent: either(), credit: credit(pick(credits))}, bank: bankWords[says],
+				record: onRecord{isDebited: either(), isRecent: either(), credit: credit(pick(credits)), isSettled: either()}, bank: bankWords[says],
 				file:      payment{Amount: amount, State: states[pick(len(states))], Doubt: []string{"", "an old doubt"}[pick(2)], Settled: []string{"", "another"}[pick(2)]},
-				isScripts: either(), vouched: either(), hasHeir: either(),
+				isScripts: either(), isUnwatched: either(), vouched: either(), hasHeir: either(),
 			}
-			if !yield(fmt.Sprintf("the bank says %s of %+v", says, f), f) {
+			if !yield(says, f) {
 				return
 			}
 		}
@@ -52,7 +51,7 @@ func faultsOfSending(f facts, v verdict) map[string]bool {
 	was := f.file.State
 	isUntouched := was == debited && f.file.Doubt == "" && f.file.Settled == ""
 	isUnpaid := f.record.isDebited && f.bank == nil && f.record.credit != itsReturn
-	isSurelyUnpaid := isUnpaid && f.record.isRecent && f.record.credit == noCredit
+	isSurelyUnpaid := isUnpaid && f.record.isRecent && f.record.credit == noCredit && !f.record.isSettled
 	return map[string]bool{
 		"no folder makes it send":        v.step == send && !isSurelyUnpaid && (!isUnpaid || !f.vouched),
 		"what was paid once is not sent": v.step == send && (was == sent || was == returned || was == bounced || was == pending && !f.vouched),
@@ -65,9 +64,10 @@ func faultsOfReturns(f facts, v verdict) map[string]bool {
 	was := f.file.State
 	saysReturned := f.bank != nil && f.bank.state == bounced && f.bank.amount == amount
 	return map[string]bool{
-		"a return needs the bank's word": v.step == giveBack && !saysReturned && (f.bank != nil || was != bounced && was != returned),
-		"no return is credited twice":    v.step == giveBack && (f.record.credit == itsReturn || f.record.credit == otherCredit && !f.hasHeir),
-		"a plain return is credited":     saysReturned && f.record.credit == noCredit && !f.isScripts && f.file.Settled == "" && v.step != giveBack,
+		"a return needs the bank's word, or the operator's once the bank is silent": v.step == giveBack && !saysReturned &&
+			(f.bank != nil || was != bounced && was != returned && !f.hasHeir),
+		"no return is credited twice": v.step == giveBack && (f.record.credit == itsReturn || f.record.credit == otherCredit && !f.hasHeir),
+		"a plain return is credited":  saysReturned && f.record.credit == noCredit && !f.isScripts && f.file.Settled == "" && v.step != giveBack,
 	}
 }
 
@@ -75,7 +75,7 @@ func faultsOfNaming(f facts, v verdict) map[string]bool {
 	was := f.file.State
 	saysPaid := f.bank != nil && f.bank.state != bounced
 	isAccountedFor := f.record.credit == itsReturn || saysPaid || f.file.Settled != "" ||
-		was == sent && !f.record.isRecent || was == returned && f.record.credit == otherCredit
+		was == sent && !f.record.isRecent && !f.isUnwatched || was == returned && f.record.credit == otherCredit
 	return map[string]bool{
 		"paid and credited is named":       saysPaid && f.record.credit != noCredit && v.step != dispute,
 		"nothing is passed over unsaid":    v.step == rest && !isAccountedFor,
@@ -92,7 +92,7 @@ func TestTheRuleHoldsInEveryStateOfRecordBankAndFolder(t *testing.T) {
 		maps.Copy(faults, faultsOfNaming(f, v))
 		for promise, isBroken := range faults {
 			if isBroken {
-				t.Fatalf("%q is broken by %+v: %s", promise, v, what)
+				t.Fatalf("%q is broken by %+v: the bank says %s of %+v", promise, v, what, f)
 			}
 		}
 	}
@@ -105,7 +105,7 @@ func TestSettlingEndsJustTheDoubtThatWasNamed(t *testing.T) {
 		}
 		f.file.Settled, f.file.Doubt, f.vouched = judge(f).why, "", false
 		if v := judge(f); v.why == f.file.Settled || v.step == send {
-			t.Fatalf("once it is settled, the verdict is %+v: %s", v, what)
+			t.Fatalf("once it is settled, the verdict is %+v: the bank says %s of %+v", v, what, f)
 		}
 	}
 }

@@ -27,7 +27,9 @@ type Config struct {
 	// ReturnTo has, by the ID of a payment, the account that gets it if it comes back.
 	ReturnTo map[string]string
 	// Of the payments that a run would name, Send has those that the bank never made, and Settled those that need nothing more.
+	// Each item counts in one run, unless Anew is a word that no run had with it.
 	Send, Settled Choice
+	Anew          string
 	// Reconcile lets the run debit again what the record has lost, and take from the record what the folder has lost.
 	Reconcile bool
 }
@@ -69,8 +71,13 @@ type Report struct {
 type run struct {
 	Config
 	Report
-	folder  folder
-	network string
+	folder folder
+	// network is networkID in hex.
+	networkID []byte
+	network   string
+	answers   answers
+	// missing has the IDs of the payouts whose files are needed, and gone.
+	missing []string
 	// now is the record's time, as it was last read.
 	now time.Time
 	// headings are those of the folder's payouts, without any that this run has planned.
@@ -94,8 +101,9 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		return Report{}, err
 	}
 	defer lock.Close()
+	id := protocol.NetworkID(config.Payer.Client.Network())
 	r := &run{
-		Config: config, folder: folder(config.Dir), network: fmt.Sprintf("%x", protocol.NetworkID(config.Payer.Client.Network())),
+		Config: config, folder: folder(config.Dir), networkID: id, network: fmt.Sprintf("%x", id),
 		orders: orderIDs{has: map[string]bool{}}, cameBack: map[key]bool{},
 	}
 	err = r.pass(ctx)
@@ -120,13 +128,25 @@ func (r *run) pass(ctx context.Context) (err error) {
 	if err := r.alignWithRecord(ctx); err != nil {
 		return err
 	}
+	if err := r.takeAnswers(ctx); err != nil {
+		return err
+	}
+	if err := r.findNeeded(ctx); err != nil {
+		return err
+	}
 	if r.headings, err = r.folder.headings(); err != nil {
 		return err
 	}
 	if err := r.finishEarlier(ctx); err != nil {
 		return err
 	}
-	return r.payWhatIsDue(ctx)
+	if err := r.finishForgotten(ctx); err != nil {
+		return err
+	}
+	if err := r.payWhatIsDue(ctx); err != nil {
+		return err
+	}
+	return r.listNeeded()
 }
 
 func (r *run) nameScriptsFiles() error {
@@ -143,7 +163,7 @@ func (r *run) unfinished(format string, args ...any) {
 
 func (r *run) finishEarlier(ctx context.Context) error {
 	for _, h := range r.headings {
-		if h.Finished && !r.isWatched(h) {
+		if !r.needs(h) {
 			continue
 		}
 		p, err := r.folder.load(h)
@@ -161,7 +181,7 @@ func (r *run) finishEarlier(ctx context.Context) error {
 
 // payWhatIsDue makes new payouts.
 func (r *run) payWhatIsDue(ctx context.Context) error {
-	if r.hasPlan {
+	if r.hasPlan || r.Stopped != nil {
 		return nil
 	}
 	began := r.now
@@ -175,7 +195,11 @@ func (r *run) payWhatIsDue(ctx context.Context) error {
 		if err := r.readClock(ctx); err != nil {
 			return err
 		}
-		p := newPayout(r.last+1, protocol.NetworkID(r.Payer.Client.Network()), rows, due.Addresses, r.now)
+		salt, err := r.nextSalt(ctx)
+		if err != nil {
+			return err
+		}
+		p := newPayout(r.last+1, salt, rows, due.Addresses, r.now)
 		p.isNew = true
 		if err := r.folder.save(p); err != nil {
 			return err
@@ -224,7 +248,7 @@ func (r *run) finish(ctx context.Context, p *payout) error {
 }
 
 func (r *run) nameUnreadable(p *payout) error {
-	if !r.Settled.hasPayout(p.heading) {
+	if !r.answers.settled.hasPayout(p.heading) {
 		r.unfinished("the payout %q %s. Then give --settled %d", p.ID, p.Unreadable, p.Number)
 		return nil
 	}

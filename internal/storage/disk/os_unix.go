@@ -19,6 +19,8 @@ func ownerOf(info fs.FileInfo) user {
 // hold locks an open file until it is closed. If another holds it, the error matches syscall.EWOULDBLOCK.
 func hold(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
 
+func letGo(file *os.File) error { return unix.Flock(int(file.Fd()), unix.LOCK_UN) }
+
 // openFile opens a file, and makes a new one private.
 func openFile(path string, flag int) (*os.File, error) { return os.OpenFile(path, flag, 0o600) }
 

@@ -31,6 +31,10 @@ func hold(file *os.File) error {
 	return err
 }
 
+func letGo(file *os.File) error {
+	return windows.UnlockFileEx(windows.Handle(file.Fd()), 0, 1, 0, &windows.Overlapped{OffsetHigh: math.MaxInt32})
+}
+
 // openFile opens a file, and makes a new one private. It knows O_RDONLY, and O_RDWR alone or with O_CREATE and one of O_EXCL and O_TRUNC.
 func openFile(path string, flag int) (*os.File, error) {
 	access, disposition := uint32(windows.GENERIC_READ), uint32(windows.OPEN_EXISTING)
