@@ -64,7 +64,7 @@ func TestNeitherARevocationNorASuccessorReopensAServicesIDs(t *testing.T) {
 	for name, change := range map[string]struct{ steps, key string }{
 		"granted anew":                 {"keys revoke SECRET; keys grant SECRET" + wider, "SECRET"},
 		"a successor":                  {"keys grant SECRET" + wider + "keys grant STRANGER" + wider, "STRANGER"},
-		"a successor of a revoked key": {"keys grant SECRET" + wider + "keys revoke SECRET; keys grant STRANGER" + wider, "STRANGER"},
+		"a successor of a revoked key": {"keys grant SECRET" + wider + "keys revoke SECRET; keys grant STRANGER --limit 99 --may deposit,reward,name;", "STRANGER"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

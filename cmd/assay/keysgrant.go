@@ -42,7 +42,7 @@ and each service one of its own. The same order again is a repeat, whichever key
 	cmd.Flags().StringVar(&terms.limit, "limit", "", "the `amount` that each key can credit and debit in any 24 hours, or none")
 	cmd.Flags().StringVar(&terms.until, "until", "", "end the grant at this `time`: a date in UTC, a time as in RFC 3339, or a duration from now")
 	cmd.Flags().Uint64Var(&terms.quota, "quota", 0, "the `rows` that each key can order in a day; each order and new account adds 32 (default: a million, or less for a small limit)")
-	cmd.Flags().StringVar(&terms.role, "role", "", "the `name` of the role whose order IDs the keys share (default: the one that a key has had, that of keys with its rights, or its first right of debit, reward, deposit, lease)")
+	cmd.Flags().StringVar(&terms.role, "role", "", "the `name` of the role whose order IDs the keys share (default: the one that a key has had, or that of the keys with its first right of debit, reward, deposit, lease)")
 	cobra.CheckErr(cmd.MarkFlagRequired("may"))
 	cmd.RunE = f.run(f.thenRekey(func(cmd *cobra.Command, o operator.Operator, args []string) error {
 		grant, badTerms := terms.parse(time.Now())

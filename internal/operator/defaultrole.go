@@ -14,7 +14,7 @@ import (
 // Under another role, all of a service's order IDs would be free again. So a grant that names none gets the one that its
 // service has had, whatever has become of the service's key and rights. journal/roles.md has the reasons.
 
-// chooseRoles gives each grant that names no role the one that its key has, or last had. A new key succeeds those with its rights.
+// chooseRoles gives each grant that names no role the one that its key has, or last had. A new key succeeds those with its first right.
 func (o Operator) chooseRoles(ctx context.Context, now *pb.GetSettingsResponse, grants []*pb.Grant) (err error) {
 	rules := protocol.RulesOf(now.GetEpoch())
 	var last map[string]*pb.Grant
@@ -47,16 +47,17 @@ func keepRole(rules uint32, earlier, next *pb.Grant) {
 	}
 }
 
-// inheritRole gives a new key the role of the keys with just its rights. A role that is named after no right is the operator's to give.
+// inheritRole gives a new key the role of the keys with its first right. A role that is named after no right is the operator's to give.
 // So is that of the payouts to a key that may not debit, since its thief could take their IDs.
 func inheritRole(rules uint32, last map[string]*pb.Grant, next *pb.Grant) error {
-	had := map[string]bool{}
+	had, own := map[string]bool{}, protocol.RoleOf(rules, next)
 	for _, g := range last {
-		if role := protocol.RoleOf(rules, g); slices.Equal(g.GetRights(), next.GetRights()) && isNamedAfterARight(role) {
+		role, firstRight := protocol.RoleOf(rules, g), protocol.RoleOf(rules, &pb.Grant{Rights: g.GetRights()})
+		if firstRight == own && isNamedAfterARight(role) {
 			had[role] = true
 		}
 	}
-	roles, own := slices.Sorted(maps.Keys(had)), protocol.RoleOf(rules, next)
+	roles := slices.Sorted(maps.Keys(had))
 	switch {
 	case len(roles) == 0 || len(roles) == 1 && had[own]:
 		return nil
@@ -64,7 +65,7 @@ func inheritRole(rules uint32, last map[string]*pb.Grant, next *pb.Grant) error 
 		next.Role = roles[0]
 		return nil
 	}
-	return fmt.Errorf("keys with these rights have had the role %s: give --role with that of the key which %x succeeds, or with a new name for a new service",
+	return fmt.Errorf("keys with the same first right have had the role %s: give --role with that of the key which %x succeeds, or with a new name for a new service",
 		strings.Join(roles, " or "), next.GetKey())
 }
 
