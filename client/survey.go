@@ -98,6 +98,8 @@ func KeeperState(s *pb.GetStatusResponse) string {
 	switch {
 	case s.GetRecovering():
 		return "recovering"
+	case s.GetFetchingProofs() && s.GetEpochsToCopy() > 0:
+		return "copying"
 	case s.GetFetchingProofs():
 		return "fetching proofs"
 	case !s.GetReady() && s.GetRemoved():

@@ -134,6 +134,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 
 | page | decided or measured |
 | --- | --- |
+| [A keeper votes first](vote-first.md) | It copies the history afterwards, on a second keeper's hash of the bytes. |
 | [Two keepers pack an epoch](packed-once.md) | The others copy the files if both name the same bytes. |
 | [The log on disk](wal.md) | Segment files in place of Pebble, and how a torn tail is told from damage. |
 | [Checkpoints](checkpoints.md) | State is written out only at settlement. |

@@ -230,7 +230,7 @@ func awaitFirstEpochMoved(t *testing.T, c *keepertest.Cluster, data string) {
 	epochs, err := disk.OS(filepath.Join(data, setup.ArchiveFolder))
 	noError(t, err)
 	c.Until("epoch 1 has left the disk", func() bool {
-		return shelf.New(epochs, nil).Fingerprint(archive.File{Epoch: 1, Part: archive.Index}) != nil
+		return shelf.New(epochs, nil).InBucket(archive.File{Epoch: 1, Part: archive.Index})
 	})
 }
 

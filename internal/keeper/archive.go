@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/mend"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 const lineagePause = 250 * time.Millisecond
@@ -17,7 +18,7 @@ const lineagePause = 250 * time.Millisecond
 // openMender makes the part that keeps the archive whole. It asks no other keeper until this one runs.
 func (k *Keeper) openMender() {
 	k.mender = mend.New(mend.Config{
-		Archive: k.archive, Core: k.core, Others: k.others, UpToDate: k.health.UpToDate, OnArchive: &k.latest.OnArchive, Logger: k.log,
+		Archive: k.archive, Core: k.core, Others: k.others, UpToDate: k.health.UpToDate, Busy: k.inBurst, OnArchive: &k.latest.OnArchive, Logger: k.log,
 		Network: k.config.Network, Peers: func() *http.Client { return k.peers.Client() },
 		Shelf: k.shelf, KeepEpochs: k.config.Bucket.KeepEpochs, Claim: k.claimBucket, Memory: uint64(k.memory()),
 		LeastShared: cmp.Or(k.config.LeastSharedClaims, mend.LeastSharedClaims),
@@ -27,6 +28,19 @@ func (k *Keeper) openMender() {
 		},
 	})
 	k.health.Storage = storage{k}
+	k.core.Store().Untraced = k.mender.Untraced
+}
+
+// The last of workParts of the work phase is left for the transfers that are under way to end.
+const workParts = 10
+
+// inBurst reports whether a large epoch is being validated, or is about to be.
+func (k *Keeper) inBurst() bool {
+	e := k.latest.State().Epoch
+	if e.GetCounts().GetClaims() < leastBurstClaims {
+		return false
+	}
+	return e.GetPhase() > pb.Phase_PHASE_WORK || k.replica.Now() > e.GetSealAt()-(e.GetSealAt()-e.GetWorkAt())/workParts
 }
 
 // keepLineage checks ahead of look-ups that the archive's epochs lead to the log.
@@ -51,6 +65,8 @@ func (k *Keeper) others() (all, live []uint64) {
 
 // storage is the keeper's files as its health sees them.
 type storage struct{ *Keeper }
+
+func (s storage) OwesEpochs() int { return s.mender.Owes() }
 
 func (s storage) LacksProofs() bool {
 	return !s.mender.HasEpochs() || !s.mender.HasOpenings() || s.core.RefillingProofs()

@@ -270,7 +270,8 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 		Proofs: k.proofs, Combine: ledger.CombineBLS, Sign: k.shares.Sign, Workers: k.workersUnder, FirstNonce: mathrand.Uint64(),
 		Signer: k.signer, Skipped: k.reportSkipped, Runner: &k.runner, Modules: k.config.Modules, NotesWait: k.toLogNotes.Send, Applied: k.bulletins.Applied,
 		StoreNotes: k.notes.Keep, StoredNotes: storedNotes,
-		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) && k.mender.DoneWithOpenings() },
+		Prepared: func(next *pb.Roster) bool { return k.members.Prepared(next) && k.mender.MayJoin(next) },
+		Copying:  func() bool { return k.mender.Untraced(k.core.FirstOpenings(k.core.Archived())) },
 	})
 	if err != nil {
 		return err
@@ -301,7 +302,7 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	}
 	k.openMender()
 	k.openMover()
-	return err
+	return cmp.Or(err, k.mender.Resume())
 }
 
 // ID returns the keeper's ID.

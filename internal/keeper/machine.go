@@ -91,7 +91,7 @@ func (m machine) Prepare(ctx context.Context, from uint64, snapshot []byte) erro
 	m.archiving.Lock()
 	defer m.archiving.Unlock()
 	m.log.Info("copying settled epochs", "from", from, "through", checkpoint.GetEpoch()-1)
-	err = m.mender.Fill(ctx, from, checkpoint)
+	err = m.mender.FillLatest(ctx, from, checkpoint, m.begunEpoch())
 	if foreign, is := errors.AsType[epochs.ForeignError](err); is && !foreign.OtherNetwork {
 		err = fmt.Errorf("%w: %w", engine.ErrForked, err)
 	}
@@ -103,6 +103,14 @@ func (m machine) Prepare(ctx context.Context, from uint64, snapshot []byte) erro
 		m.health.Halt(err)
 	}
 	return err
+}
+
+// begunEpoch returns the open epoch, or 0 if the ledger has taken no entry.
+func (m machine) begunEpoch() uint64 {
+	if view := m.core.View(); view.Index() != m.config.Genesis.GetIndex() {
+		return view.Number()
+	}
+	return 0
 }
 
 func (m machine) announce(stamp int64) {

@@ -166,7 +166,7 @@ func (s recordService) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Get
 		Keeper: k.ID(), Leader: moment.Leader, Term: moment.Term, Applied: moment.Applied, Commit: moment.Commit,
 		Live: moment.Live, Members: moment.Members, Recovering: moment.Recovering, Waiting: waiting,
 		Ready: trouble == nil, FetchingProofs: errors.Is(trouble, health.ErrFetchingProofs), OnlyLostFiles: errors.Is(worst, mend.ErrLost),
-		Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
+		EpochsToCopy: uint64(k.mender.Owes()), Removed: last.Removed, HoldsShare: k.members.HoldsShare(last.Roster),
 		Epoch: last.Epoch, Roster: k.members.Followed(), Ordered: k.members.Ordered(), Leaving: k.members.Leaving(), AppliedAt: last.Stamp, Now: moment.Record,
 		DiskIndex: moment.Disk.Index, DiskTerm: moment.Disk.Term, DiskStamp: moment.Disk.Stamp,
 		Backups: view.Backups(), BookedIndex: view.BookedIndex(), BackupTrouble: k.feeder.Trouble(), FedBackup: k.feeder.Fed(),

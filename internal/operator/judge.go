@@ -24,7 +24,7 @@ var guards = map[protoreflect.Name]guard{
 	"transfers":     Operator.refuseSlips,
 	"params":        Operator.refuseHarm,
 	"retire_class":  Operator.refuseLossOfWeight,
-	"roster":        Operator.refuseOddRoster,
+	"roster":        Operator.refuseWeakRoster,
 	"upgrade":       Operator.refuseUnreadyUpgrade,
 	"forget_backup": Operator.refuseLossOfLastBackup,
 	"address_key":   Operator.refuseFormerReaders,

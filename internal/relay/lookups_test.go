@@ -126,7 +126,7 @@ func TestAHungBucketHoldsUpOnlyTheLookUpsThatNeedIt(t *testing.T) {
 	}
 	folder := get(n.Disk(1).Sub(setup.ArchiveFolder))
 	n.Until("epoch 1 has left the disk", func() bool {
-		return shelf.New(folder, nil).Fingerprint(archive.File{Epoch: 1, Part: archive.Index}) != nil
+		return shelf.New(folder, nil).InBucket(archive.File{Epoch: 1, Part: archive.Index})
 	})
 	store.Fail(buckettest.Hung)
 	var reading sync.WaitGroup

@@ -489,3 +489,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 140 | [Retired keepers' keys give every future seed](140-retired-keys.md) |
 | 148 | [A checker's runner, a proxy, a renewal and an example](148-small-faults.md) |
 | 150 | [Promises were cut, and pages contradicted each other](150-the-docs-slipped.md) |
+| 141 | [A large network could not refill or replace a keeper](141-a-large-network-cannot-refill.md) |

@@ -46,6 +46,8 @@ type Config struct {
 	Sign func(roster *pb.Roster, message []byte) ([]byte, error)
 	// Prepared reports whether this keeper can sign for a roster that waits for it, and needs nothing more from a keeper that leaves.
 	Prepared func(next *pb.Roster) bool
+	// Copying, if set, reports whether epochs that keep their openings have yet to reach the archive.
+	Copying func() bool
 	// FirstNonce must be drawn at random at every start, so that a batch from
 	// before a restart is not taken for a new one.
 	FirstNonce uint64

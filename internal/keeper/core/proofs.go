@@ -49,6 +49,9 @@ func (c *Core) refillAfterStart(now Moment, view *ledger.View) {
 		c.config.Proofs.Refill(view.Number())
 	}
 	c.refill.epoch = cmp.Or(c.refill.epoch, view.Number())
+	if c.config.Copying != nil && c.config.Copying() || c.gathering.again.Load() {
+		return
+	}
 	c.refill.done.Store(c.gathering.examined.Load() >= c.refill.epoch-1 && c.config.Proofs.Progress().Done())
 }
 

@@ -105,7 +105,7 @@ func (s *Store) stepBack(to uint64) error {
 }
 
 // checkLineage goes back to the epoch from the nearest later one that is known to be right. The
-// error names the latest file that does not fit. If one on the way cannot be read, the epoch is taken at its word.
+// error names the latest file that does not fit. If one on the way cannot be read, and is not being copied, the epoch is taken at its word.
 func (e stored) checkLineage() error {
 	l := e.store.lineage
 	if l == nil || e.number > l.learnEnd() {
@@ -115,6 +115,8 @@ func (e stored) checkLineage() error {
 		switch err := e.store.stepBack(e.number); {
 		case IsForeign(err):
 			return err
+		case err != nil && e.store.Untraced(e.number):
+			return errUnchecked
 		case err != nil:
 			return nil //nolint:nilerr // One lost file must not hide all earlier epochs.
 		case l.stepsTo(e.number) > longestWalk:

@@ -17,6 +17,8 @@ type Store struct {
 	NewLedger func(*pb.Checkpoint) (*rules4.Ledger, error)
 	// Moved reports whether an epoch is in a bucket, and so may be slow to read.
 	Moved func(number uint64) bool
+	// Untraced reports whether an epoch, or one between it and the log, is yet to be copied.
+	Untraced func(number uint64) bool
 
 	archive *archive.Archive
 	network []byte
@@ -49,7 +51,8 @@ type lastSeats struct {
 
 // NewStore returns a store that reads and writes a, for the network with the given ID.
 func NewStore(a *archive.Archive, network []byte) *Store {
-	return &Store{Moved: func(uint64) bool { return false }, archive: a, network: network, sizes: map[uint64]uint64{}}
+	never := func(uint64) bool { return false }
+	return &Store{Moved: never, Untraced: never, archive: a, network: network, sizes: map[uint64]uint64{}}
 }
 
 // Epoch reads an epoch that has been stored.

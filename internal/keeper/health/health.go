@@ -35,6 +35,8 @@ type Ledger interface {
 
 // Storage is what a keeper knows of its own files.
 type Storage interface {
+	// OwesEpochs returns how many older epochs it has yet to copy.
+	OwesEpochs() int
 	// LacksProofs reports whether it has yet to fetch proofs, or whole epochs, that it may have lost before it started.
 	LacksProofs() bool
 	// ExpectOpenings refuses an archived epoch whose openings are yet to be fetched.
@@ -45,6 +47,15 @@ type Storage interface {
 
 // ErrFetchingProofs is why a keeper that serves is not ready: whoever waits for it may then replace the disk that has the last copy.
 var ErrFetchingProofs = errors.New("this keeper serves, and is fetching the proofs that its disk lacks; replace no other disk until it has them")
+
+// copyingError is the number of epochs that a keeper has yet to copy. It matches ErrFetchingProofs, since the same follows from it.
+type copyingError int
+
+func (e copyingError) Error() string {
+	return fmt.Sprintf("this keeper serves, and is copying older epochs, with %d to go; replace no other disk or keeper until it has them", int(e))
+}
+
+func (copyingError) Is(target error) bool { return target == ErrFetchingProofs }
 
 // Monitor judges one keeper. It does so while WatchLeader, WatchLag and AwaitHalt run.
 type Monitor struct {
@@ -95,7 +106,13 @@ func (m *Monitor) Check() error {
 			return err
 		}
 	}
-	if m.Storage != nil && m.Storage.LacksProofs() {
+	if m.Storage == nil {
+		return nil
+	}
+	if owed := m.Storage.OwesEpochs(); owed > 0 {
+		return copyingError(owed)
+	}
+	if m.Storage.LacksProofs() {
 		return ErrFetchingProofs
 	}
 	return nil

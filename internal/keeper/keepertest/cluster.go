@@ -308,7 +308,7 @@ func (c *Cluster) Leader() (leader *pb.GetStatusResponse) {
 			if !status.GetReady() && !m.ignored {
 				return false
 			}
-			if status.GetReady() && status.GetLeader() == id {
+			if client.Serves(status) && status.GetLeader() == id {
 				leader = status
 			}
 		}

@@ -165,13 +165,18 @@ func (m *Mender) isShort(b *backlog) bool {
 // sizeOf sums those of an epoch's files that can be read.
 func (m *Mender) sizeOf(number uint64) (sum uint64) {
 	for _, part := range filledParts {
-		if file, err := m.Shelf.Open(archive.File{Epoch: number, Part: part}.Name()); err == nil {
-			size, _ := file.Size()
-			sum += uint64(size)
-			_ = file.Close() // nothing was written
-		}
+		sum += uint64(m.sizeOfFile(archive.File{Epoch: number, Part: part}))
 	}
 	return sum
+}
+
+// sizeOfFile is 0 for one that cannot be read.
+func (m *Mender) sizeOfFile(f archive.File) (size int64) {
+	_ = m.Archive.Check(f, func(table *archive.Table) error {
+		size = table.Size()
+		return nil
+	})
+	return size
 }
 
 // tryMove fails only if the bucket is the cause. The mover reports any other failure.

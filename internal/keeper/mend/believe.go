@@ -11,7 +11,8 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// No file enters the archive on one keeper's word. It takes a second keeper with the same fingerprint, or else:
+// No file enters the archive on one keeper's word. It takes a second keeper with the same bytes or, failing that, the same
+// fingerprint, or else:
 //
 //	record    its entries must lead to the checkpoint that the next epoch starts from
 //	index     the copy is dropped, and the index is made anew from the record
@@ -25,11 +26,29 @@ var errOneWord = errors.New("no second keeper has the same copy")
 // take stores a file by one donor's copy, if that is whole, passes the checks and can be believed.
 func (m *Mender) take(ctx context.Context, from *donors, donor uint64, source archive.Source, f archive.File, checks []archive.Check) error {
 	believe := func(table *archive.Table) error { return m.believe(ctx, from, donor, f, table) }
-	err := m.Archive.CopyWithin(ctx, m.roomsFor(ctx, from, donor), source, f, append(slices.Clip(checks), believe)...)
+	err := m.Archive.CopyWithin(ctx, m.roomsFor(ctx, from, donor), source, f, func(sum archive.Sum, size int64) []archive.Check {
+		if m.hasSameBytes(ctx, from, donor, f, sum, size) {
+			return slices.Concat([]archive.Check{(*archive.Table).VerifyChecksums}, checks)
+		}
+		return slices.Concat([]archive.Check{(*archive.Table).Verify}, checks, []archive.Check{believe})
+	})
 	if f.Part != archive.Index || from.end == nil || !errors.Is(err, errOneWord) {
 		return err
 	}
 	return m.rebuildIndex(ctx, donor, f, checks...)
+}
+
+// hasSameBytes reports whether a second keeper has a copy's very bytes. Only damage is then left to look for.
+// A donor whose bytes two others do not share is asked last from then on, since its copies cost a fingerprint.
+func (m *Mender) hasSameBytes(ctx context.Context, from *donors, donor uint64, f archive.File, sum archive.Sum, size int64) bool {
+	if f.Part.Prunable() {
+		return false
+	}
+	err := m.findSecond(ctx, from, donor, copyWord{ofSum, f, size, string(sum[:])})
+	if errors.Is(err, archive.ErrBadCopy) {
+		from.demote(donor)
+	}
+	return err == nil
 }
 
 // rebuildIndex makes an index anew from the stored record, which must have been traced.
@@ -52,7 +71,7 @@ func (m *Mender) believe(ctx context.Context, from *donors, donor uint64, f arch
 	if err != nil {
 		return err
 	}
-	err = m.findSecond(ctx, from, donor, f, string(fingerprint))
+	err = m.findSecond(ctx, from, donor, copyWord{ofFingerprint, f, table.Size(), string(fingerprint)})
 	switch {
 	case !errors.Is(err, errOneWord):
 		return err
@@ -70,15 +89,23 @@ func (m *Mender) believe(ctx context.Context, from *donors, donor uint64, f arch
 	return m.replay(ctx, donor, f).CheckRecord(ctx, table, next.GetPreviousHash())
 }
 
+// A copyWord is the answer to a question that one copy of a file gives.
+type copyWord struct {
+	question
+	file   archive.File
+	size   int64
+	answer string
+}
+
 // findSecond asks all other keepers at once, and returns as soon as two agree: nil if they agree with the donor.
 // That counts as one of the two, unless it is the bucket.
-func (m *Mender) findSecond(ctx context.Context, from *donors, donor uint64, f archive.File, fingerprint string) error {
+func (m *Mender) findSecond(ctx context.Context, from *donors, donor uint64, own copyWord) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type word struct {
-		keeper      uint64
-		fingerprint string
-		err         error
+		keeper uint64
+		answer string
+		err    error
 	}
 	all, live := m.Others()
 	asked := slices.DeleteFunc(all, func(id uint64) bool {
@@ -87,23 +114,23 @@ func (m *Mender) findSecond(ctx context.Context, from *donors, donor uint64, f a
 	words := make(chan word, len(asked))
 	for _, id := range asked {
 		go func() {
-			theirs, err := m.askFingerprint(ctx, id, f)
-			words <- word{id, string(theirs), err}
+			theirs, err := m.ask(ctx, id, own.question, own.file, own.size)
+			words <- word{id, theirs, err}
 		}()
 	}
-	holders := map[string]uint64{fingerprint: donor}
+	holders := map[string]uint64{own.answer: donor}
 	for range asked {
 		switch w := <-words; {
 		case errors.Is(w.err, context.DeadlineExceeded):
 			m.stalls.note(w.keeper)
 		case w.err != nil:
 			from.noteFailure(w.keeper)
-		case holders[w.fingerprint] == 0:
-			holders[w.fingerprint] = w.keeper
-		case w.fingerprint == fingerprint:
+		case holders[w.answer] == 0:
+			holders[w.answer] = w.keeper
+		case w.answer == own.answer:
 			return nil
 		default:
-			return fmt.Errorf("%w: keepers %d and %d agree on another %s", archive.ErrBadCopy, holders[w.fingerprint], w.keeper, f.Name())
+			return fmt.Errorf("%w: keepers %d and %d agree on another %s", archive.ErrBadCopy, holders[w.answer], w.keeper, own.file.Name())
 		}
 	}
 	return errOneWord

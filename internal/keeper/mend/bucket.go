@@ -17,7 +17,7 @@ const (
 	ownBucket = 0
 	// LeastKept epochs stay on the disk, since archiving reads the one before.
 	LeastKept = 2
-	// mostReturned is how many moved epochs may be back on the disk after a repair. A bucket that is lost must not fill it.
+	// mostReturned is how many moved epochs may be back on the disk after a repair, for each comeback. A bucket that is lost must not fill it.
 	mostReturned = 64
 )
 
@@ -35,7 +35,7 @@ func (m *Mender) FirstKept(end *pb.Checkpoint) uint64 {
 
 // MoveIfSound moves files of an archived epoch to the bucket, once it has read every byte and found that it leads to the next.
 func (m *Mender) MoveIfSound(number uint64, files ...archive.File) error {
-	isOnDisk := func(f archive.File) bool { return m.Shelf.Fingerprint(f) == nil }
+	isOnDisk := func(f archive.File) bool { return !m.Shelf.InBucket(f) }
 	if !slices.ContainsFunc(files, isOnDisk) {
 		return nil
 	}
@@ -47,7 +47,7 @@ func (m *Mender) MoveIfSound(number uint64, files ...archive.File) error {
 
 // KeepOnDisk brings a file back if it has been moved.
 func (m *Mender) KeepOnDisk(ctx context.Context, f archive.File) error {
-	if m.Shelf.Fingerprint(f) == nil {
+	if !m.Shelf.InBucket(f) {
 		return nil
 	}
 	return m.Archive.Copy(ctx, m.Archive.Source(), f)
@@ -76,18 +76,40 @@ func (m *Mender) donorsOf(from *donors, f archive.File) []uint64 {
 	return append(from.list(), ownBucket)
 }
 
+// comeback says how much of an old epoch a repair has brought back to the disk.
+type comeback int
+
+const (
+	// indexAlone cannot leave again until its record is mended, so it takes none of the places that this needs.
+	indexAlone comeback = iota + 1
+	withRecord
+)
+
+func comebackOf(from *donors, f archive.File) comeback {
+	if f.Part == archive.Index && from.end == nil {
+		return indexAlone
+	}
+	return withRecord
+}
+
 // admitReturn fails if an epoch is in the bucket, and the disk has no room to take it back.
-func (m *Mender) admitReturn(number uint64) error {
+func (m *Mender) admitReturn(number uint64, comes comeback) error {
 	moved := m.Shelf.Moved(number)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if moved && !m.returned[number] && len(m.returned) >= mostReturned {
+	var alike int
+	for _, came := range m.returned {
+		if came == comes {
+			alike++
+		}
+	}
+	if moved && m.returned[number] < comes && alike >= mostReturned {
 		return errCrowded
 	}
 	return nil
 }
 
-func (m *Mender) noteReplaced(f archive.File) {
+func (m *Mender) noteReplaced(f archive.File, comes comeback) {
 	if m.Shelf == nil || f.Part.Prunable() {
 		return
 	}
@@ -96,7 +118,7 @@ func (m *Mender) noteReplaced(f archive.File) {
 	defer m.mu.Unlock()
 	m.replaced[f.Epoch] = true
 	if f.Epoch < firstKept {
-		m.returned[f.Epoch] = true
+		m.returned[f.Epoch] = max(m.returned[f.Epoch], comes)
 	}
 }
 

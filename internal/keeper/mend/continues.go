@@ -61,9 +61,17 @@ func (m *Mender) holdsEntry(number, index uint64, stamp int64) (holds bool, _ er
 // secondRecord returns nil if two other keepers have an epoch's record as it is stored here.
 func (m *Mender) secondRecord(ctx context.Context, number uint64) error {
 	f := archive.File{Epoch: number, Part: archive.Record}
-	fingerprint, err := m.Core.Store().FingerprintOfOwn(f)
+	size := m.sizeOfFile(f)
+	sum, err := m.sumOf(ctx, f)
 	if err != nil {
 		return err
 	}
-	return m.findSecond(ctx, new(donors), ownBucket, f, string(fingerprint))
+	if m.findSecond(ctx, new(donors), ownBucket, copyWord{ofSum, f, size, string(sum)}) == nil {
+		return nil
+	}
+	fingerprint, err := m.fingerprintOf(ctx, f)
+	if err != nil {
+		return err
+	}
+	return m.findSecond(ctx, new(donors), ownBucket, copyWord{ofFingerprint, f, size, string(fingerprint)})
 }

@@ -56,6 +56,8 @@ type Config struct {
 	Peers func() *http.Client
 	// UpToDate reports whether the keeper has caught up with the log.
 	UpToDate func() bool
+	// Busy reports whether the open epoch needs the keepers' links and cores.
+	Busy func() bool
 	// OnArchive fires when the archive has grown. Refetched is called after openings or proofs have changed.
 	OnArchive *wake.Signal
 	Refetched func()
@@ -70,39 +72,47 @@ type Mender struct {
 	moveFailure       atomic.Pointer[error]
 	hasOpenings       atomic.Bool
 	toRepair, toFetch wake.Nudge
-	stalls            stalls
+	toAskWhole        wake.Nudge
+	// whole has, by keeper, its last answer to wholePath.
+	whole  sync.Map
+	owed   owed
+	stalls stalls
 	// movesLag is set from when a refill's move fails or stalls until one succeeds, also in a later refill.
 	movesLag atomic.Bool
-	// turns has a semaphore for each donor.
-	turns sync.Map
+	// turns has a semaphore for each donor, and askers one for each asking.
+	turns, askers sync.Map
+	// rivalTook is the longest that a second keeper has spent on a file in vain, in this refill.
+	rivalTook atomic.Int64
 
 	mu sync.Mutex
 	// bad holds what is wrong with each epoch that waits for a repair.
 	bad map[uint64]error
-	// awaited has the epochs that were missing at the start and may yet be fetched. It is nil until
-	// the archive has been listed. lost has the bad epochs that cannot be.
+	// listed is set once the archive has been searched for missing files.
+	listed bool
+	// awaited has the epochs that were missing then or in a refill, and that a repair may yet fetch. lost has the bad epochs that cannot be.
 	awaited, lost map[uint64]bool
 	// indexes has the bad epochs whose index is bad too after their last repair.
 	indexes map[uint64]badIndex
 	// nowhere has the epochs whose openings no keeper had, each with the last archived epoch when they were asked.
 	nowhere map[uint64]uint64
 	// replaced is for TakeReplaced. returned has the old ones among them until they are moved again.
-	replaced, returned map[uint64]bool
+	replaced map[uint64]bool
+	returned map[uint64]comeback
 }
 
 // New returns a Mender that does nothing by itself until Run.
 func New(config Config) *Mender {
 	return &Mender{
-		Config: config, toRepair: make(wake.Nudge, 1), toFetch: make(wake.Nudge, 1),
-		bad: map[uint64]error{}, lost: map[uint64]bool{}, nowhere: map[uint64]uint64{},
-		replaced: map[uint64]bool{}, returned: map[uint64]bool{}, indexes: map[uint64]badIndex{},
+		Config: config, toRepair: make(wake.Nudge, 1), toFetch: make(wake.Nudge, 1), toAskWhole: make(wake.Nudge, 1),
+		bad: map[uint64]error{}, awaited: map[uint64]bool{}, lost: map[uint64]bool{}, nowhere: map[uint64]uint64{},
+		replaced: map[uint64]bool{}, returned: map[uint64]comeback{}, indexes: map[uint64]badIndex{},
 	}
 }
 
 // Run works until ctx ends. After an error the keeper must halt.
 func (m *Mender) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{m.keepOpenings, m.repairBad, m.scan} {
+	for _, loop := range []func(context.Context) error{m.copyOwed, m.keepOpenings, m.repairBad, m.scan, m.askWhole} {
 		group.Go(func() error { return loop(ctx) })
 	}
 	return group.Wait()
@@ -129,9 +139,15 @@ type donors struct {
 	end *pb.Checkpoint
 	// snapshot is what a refill leads to, and nil in a repair.
 	snapshot *pb.Checkpoint
+	// served is the last epoch that the keeper had archived before the snapshot.
+	served uint64
 	// The epochs before firstKept belong in the bucket.
 	firstKept uint64
 	toMove    *backlog
+	// yields is set if the keeper votes already, so that nothing waits for these files.
+	yields bool
+	// checked has the openings and proofs that were checked against their records as they came.
+	checked sync.Map
 
 	mu  sync.Mutex
 	ids []uint64
@@ -213,7 +229,8 @@ func (m *Mender) replace(ctx context.Context, from *donors, f archive.File, chec
 	if isPruned(f, fault) {
 		return nil
 	}
-	err := m.admitReturn(f.Epoch)
+	comes := comebackOf(from, f)
+	err := m.admitReturn(f.Epoch, comes)
 	if err == nil {
 		err = m.fetchOrRebuild(ctx, from, f, check, fault)
 	}
@@ -228,7 +245,7 @@ func (m *Mender) replace(ctx context.Context, from *donors, f archive.File, chec
 	} else {
 		m.Logger.Warn("replaced a bad file of the archive", "file", f.Name(), "reason", fault)
 	}
-	m.noteReplaced(f)
+	m.noteReplaced(f, comes)
 	if f.Part.Prunable() {
 		m.Refetched()
 	}

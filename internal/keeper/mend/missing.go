@@ -16,11 +16,14 @@ type badIndex struct {
 	lost    bool
 }
 
-// HasEpochs reports whether the keeper has every settled epoch that it lacked at its start, apart from those that no keeper has.
+// HasEpochs reports whether the keeper has every settled epoch that it lacked at its start or at a snapshot, apart from those that no keeper has.
 func (m *Mender) HasEpochs() bool {
+	if m.Owes() > 0 {
+		return false
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.awaited != nil && len(m.awaited) == 0
+	return m.listed && len(m.awaited) == 0
 }
 
 // noteMissing lists the archive, and has each epoch repaired that lacks its index or record. The scan would take too long to reach them.
@@ -30,28 +33,28 @@ func (m *Mender) noteMissing() error {
 	if err != nil {
 		return fmt.Errorf("list the archive: %w", err)
 	}
-	stored, awaited := map[archive.File]bool{}, map[uint64]bool{}
+	stored := map[archive.File]bool{}
 	for _, f := range files {
 		stored[f] = true
 	}
-	faults := map[uint64]error{}
+	// Each epoch is checked against the next, so the newest comes first.
 	for number := last; number > 0; number-- {
-		for _, f := range archive.FilesOf(number) {
-			if !f.Part.Prunable() && !stored[f] {
-				awaited[number], faults[number] = true, fmt.Errorf("%s is missing", m.Archive.Path(f))
+		for _, f := range archive.KeptFilesOf(number) {
+			if !stored[f] && !m.owed.has(number) && !m.exists(f) {
+				m.leaveToRepairs(number, fmt.Errorf("%s is missing", m.Archive.Path(f)))
 			}
 		}
 	}
 	m.mu.Lock()
-	m.awaited = awaited
-	m.mu.Unlock()
-	// Each epoch is checked against the next, so the newest comes first.
-	for number := last; number > 0; number-- {
-		if faults[number] != nil {
-			m.noteBad(number, faults[number])
-		}
-	}
+	defer m.mu.Unlock()
+	m.listed = true
 	return nil
+}
+
+// exists is false after a failed look. A file may have been copied since the archive was listed.
+func (m *Mender) exists(f archive.File) bool {
+	has, _ := m.Archive.Exists(f)
+	return has
 }
 
 // noteAttempt ends the wait for an epoch if a repair has brought it, or has shown that it cannot
@@ -61,7 +64,7 @@ func (m *Mender) noteAttempt(number uint64, askedAll bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	fault := m.bad[number]
-	m.lost[number] = (askedAll || m.lost[number]) && (errors.Is(fault, errNowhere) || errors.Is(fault, errUncheckable) || errors.Is(fault, errOneWord) && m.lost[number+1])
+	m.lost[number] = (askedAll || m.lost[number]) && (isUnobtainable(fault) || errors.Is(fault, errOneWord) && m.lost[number+1])
 	if has || m.lost[number] || askedAll && m.lost[number+1] {
 		delete(m.awaited, number)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/support/retry"
+	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -18,8 +19,8 @@ func (m *Mender) HasOpenings() bool { return m.hasOpenings.Load() }
 // silentPatience is how long openings are awaited from a keeper that may only be restarting.
 const silentPatience = time.Minute
 
-// DoneWithOpenings is HasOpenings, but gives up on those that cannot be had. A dead keeper could otherwise never be replaced.
-func (m *Mender) DoneWithOpenings() bool {
+// doneWithOpenings is HasOpenings, but gives up on those that cannot be had. A dead keeper could otherwise never be replaced.
+func (m *Mender) doneWithOpenings() bool {
 	since := m.stuckSince.Load()
 	return m.HasOpenings() || since != nil && time.Since(*since) > silentPatience
 }
@@ -27,7 +28,7 @@ func (m *Mender) DoneWithOpenings() bool {
 // ExpectOpenings refuses an archived epoch as unavailable, and has its openings fetched, if
 // they are missing within this keeper's retention and another keeper may have them.
 func (m *Mender) ExpectOpenings(number uint64) error {
-	if number < m.Core.FirstOpenings(m.Core.LastArchived().GetEpoch()-1) || m.lastAsked(number) > 0 {
+	if number < m.firstOpenings() || m.lastAsked(number) > 0 {
 		return nil
 	}
 	if has, err := m.Archive.Exists(archive.File{Epoch: number, Part: archive.Openings}); has || err != nil {
@@ -57,6 +58,10 @@ func (m *Mender) keepOpenings(ctx context.Context) error {
 	pauses := retry.Doubling(firstRetry, lastRetry)
 	for m.awaitUpToDate(ctx) {
 		archived := m.OnArchive.Wait()
+		if m.Untraced(m.firstOpenings()) {
+			wake.Sleep(ctx, time.Hour, archived) // they come with their epochs
+			continue
+		}
 		err := m.fetchOpenings(ctx)
 		if err := diskFailure(err); err != nil {
 			return err

@@ -10,7 +10,8 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 )
 
-// overtakeAfter is how long a donor has a file to itself. No speed is assumed: a slow copy goes on beside the second.
+// overtakeAfter is how long a donor has a file to itself at first. No speed is assumed: a slow copy goes on beside the second.
+// If that is no quicker, the files are large for the link, and a donor gets twice the time that the second was given on top.
 const overtakeAfter = 30 * time.Second
 
 // takeOrOvertake is take, but also asks a second keeper if the donor is slow or stalls. Of two, one does not send drop by drop on purpose.
@@ -35,7 +36,7 @@ func (m *Mender) takeOrOvertake(ctx context.Context, from *donors, donor uint64,
 	case err := <-taken:
 		return err
 	case <-stalled:
-	case <-time.After(overtakeAfter):
+	case <-time.After(overtakeAfter + 2*time.Duration(m.rivalTook.Load())):
 	}
 	_, live := m.Others()
 	for _, rival := range slices.DeleteFunc(live, func(id uint64) bool { return id == donor }) {
@@ -43,7 +44,11 @@ func (m *Mender) takeOrOvertake(ctx context.Context, from *donors, donor uint64,
 			break
 		}
 		// A whole copy that nobody seconds overtakes too: a replay can vouch for it, and the donor may never answer.
+		began := time.Now()
 		rivalErr := m.take(ctx, from, rival, m.source(rival), f, checks)
+		if errors.Is(rivalErr, context.Canceled) {
+			m.rivalTook.Store(max(m.rivalTook.Load(), int64(time.Since(began))))
+		}
 		if rivalErr != nil && !errors.Is(rivalErr, errOneWord) {
 			continue
 		}

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
-	"time"
 
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -19,20 +18,19 @@ import (
 )
 
 const (
-	fingerprintPath, hintsPath = "/archive-fingerprint/", "/archive-hints/"
-	damagePath                 = "/archive-damaged/"
+	hintsPath, damagePath = "/archive-hints/", "/archive-damaged/"
 	// maxHintsBytes is as much as an export's checkpoint may have.
 	maxHintsBytes = 256 << 20
-	// fingerprintPatience keeps a keeper that answers drop by drop from holding up a refill.
-	fingerprintPatience = 20 * time.Second
 )
 
 // Register serves what other keepers' Menders ask for. It checks no identity, so it belongs on the peer port.
 func (m *Mender) Register(mux *http.ServeMux) {
 	mux.Handle(archive.Route, m.Archive.Handler()) // guard: serve-archive
-	mux.HandleFunc("GET "+fingerprintPath+"{name}", m.serveFingerprint)
+	mux.HandleFunc("GET "+ofSum.path+"{name}", m.answering(ofSum, m.sumOf))
+	mux.HandleFunc("GET "+ofFingerprint.path+"{name}", m.answering(ofFingerprint, m.fingerprintOf))
 	mux.HandleFunc("GET "+damagePath+"{name}", m.serveDamage)
 	mux.HandleFunc("GET "+hintsPath+"{epoch}", m.serveHints)
+	mux.HandleFunc("GET "+wholePath+"{epoch}", m.serveWhole)
 	mux.HandleFunc("GET "+digestsPath+"{epoch}", m.serveDigests)
 }
 
@@ -43,32 +41,6 @@ func (m *Mender) source(keeper uint64) archive.Source {
 	return archive.HTTPSource(m.Peers(), peer.URL(keeper, ""))
 }
 
-func (m *Mender) serveFingerprint(w http.ResponseWriter, r *http.Request) {
-	f, ok := archive.ParseName(r.PathValue("name"))
-	if !ok {
-		http.Error(w, "not the name of an archive file", http.StatusBadRequest)
-		return
-	}
-	fingerprint, err := m.fingerprintOf(f)
-	answer := wrapperspb.Bytes(fingerprint)
-	peer.Answer(w, answer, err) // guard: serve-fingerprint
-}
-
-func (m *Mender) fingerprintOf(f archive.File) ([]byte, error) {
-	if moved := m.Shelf.Fingerprint(f); moved != nil {
-		return moved, nil
-	}
-	return m.Core.Store().FingerprintOfOwn(f)
-}
-
-func (m *Mender) askFingerprint(ctx context.Context, keeper uint64, f archive.File) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, fingerprintPatience)
-	defer cancel()
-	answer := new(wrapperspb.BytesValue)
-	err := peer.Get(ctx, m.Peers(), keeper, fingerprintPath+f.Name(), answer)
-	return answer.GetValue(), err
-}
-
 // serveDamage says whether this keeper's own copy of a file is damaged. The keeper that fetched it cannot tell that from a bad transfer.
 func (m *Mender) serveDamage(w http.ResponseWriter, r *http.Request) {
 	f, ok := archive.ParseName(r.PathValue("name"))
@@ -76,13 +48,13 @@ func (m *Mender) serveDamage(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not the name of an archive file", http.StatusBadRequest)
 		return
 	}
-	fault := m.Archive.Verify(f)
+	fault := m.Archive.CheckUntil(r.Context(), f, (*archive.Table).VerifyChecksums)
 	peer.Answer(w, wrapperspb.Bool(!errors.Is(fault, bucket.ErrFailed) && m.Report(fault)), nil)
 }
 
 // admitsDamage reports whether a keeper says that its copy of a file is damaged. It then has none to give.
 func (m *Mender) admitsDamage(ctx context.Context, keeper uint64, f archive.File) bool {
-	ctx, cancel := context.WithTimeout(ctx, fingerprintPatience)
+	ctx, cancel := context.WithTimeout(ctx, leastPatience)
 	defer cancel()
 	answer := new(wrapperspb.BoolValue)
 	return peer.Get(ctx, m.Peers(), keeper, damagePath+f.Name(), answer) == nil && answer.GetValue()

@@ -15,7 +15,7 @@ var errLags = errors.New("it does not keep up")
 // checkFilled checks a file of a refill, which may have been moved. The fault matches bucket.ErrFailed only if the
 // disk has room for another copy, or ctx has ended. Until then it waits for the bucket.
 func (m *Mender) checkFilled(ctx context.Context, from *donors, f archive.File, check archive.Check) error {
-	if m.Shelf.Fingerprint(f) == nil {
+	if !m.Shelf.InBucket(f) {
 		return m.Archive.Check(f, check)
 	}
 	for {

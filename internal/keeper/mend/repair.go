@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// The whole archive is read after each start, and again scanGap after each scan has ended.
+	// The whole archive is read after each start, and again scanGap after each scan has begun.
 	scanGap = 24 * time.Hour
-	// A scan rests scanRest times as long as it has worked.
+	// A scan rests scanRest times as long as it has worked, or less if it would then take over scanGap. It works half of the time at most.
 	scanRest = 19
 )
 
@@ -59,6 +59,9 @@ func (m *Mender) refusal(number uint64) error {
 }
 
 func (m *Mender) noteBad(number uint64, fault error) {
+	if m.owed.has(number) {
+		return
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.bad[number] == nil && !errors.Is(fault, bucket.ErrFailed) {
@@ -131,7 +134,7 @@ func (m *Mender) repair(ctx context.Context, from *donors, number uint64) error 
 	}
 	err := m.restoreAnchor(ctx, from, number)
 	if err == nil {
-		err = m.examine(number, onFault)
+		err = m.examine(number, (*archive.Table).Verify, onFault)
 	}
 	var ofIndex error
 	if err != nil && misleading == nil && diskFailure(err) == nil {
@@ -203,19 +206,25 @@ func (m *Mender) scan(ctx context.Context) error {
 		return err
 	}
 	for m.awaitUpToDate(ctx) {
-		for number := m.Core.LastArchived().GetEpoch() - 1; number > 0 && ctx.Err() == nil; number-- {
+		last, began := m.Core.LastArchived().GetEpoch()-1, time.Now()
+		for number := last; number > 0 && ctx.Err() == nil; number-- {
 			start := time.Now()
 			m.scanEpoch(number)
-			wake.Sleep(ctx, scanRest*time.Since(start), nil)
+			wake.Sleep(ctx, restAfter(time.Since(start), last), nil)
 		}
-		wake.Sleep(ctx, scanGap, nil)
+		wake.Sleep(ctx, max(scanGap-time.Since(began), firstRetry), nil)
 	}
 	return nil
 }
 
+// restAfter returns the pause after one of so many epochs of a scan.
+func restAfter(worked time.Duration, epochs uint64) time.Duration {
+	return min(scanRest*worked, max(scanGap/time.Duration(epochs)-worked, worked))
+}
+
 // scanEpoch notes any fault. An epoch in the bucket is left to probes, since reading them all would cost too much.
 func (m *Mender) scanEpoch(number uint64) {
-	if m.Shelf.Moved(number) {
+	if m.Shelf.Moved(number) || m.owed.has(number) {
 		return
 	}
 	if fault := m.findFault(number); fault != nil {
@@ -225,7 +234,7 @@ func (m *Mender) scanEpoch(number uint64) {
 
 // findFault returns any but missing openings or proofs, which are fetched without being bad.
 func (m *Mender) findFault(number uint64) error {
-	return m.examine(number, func(f archive.File, _ archive.Check, fault error) error {
+	return m.examine(number, (*archive.Table).VerifyChecksums, func(f archive.File, _ archive.Check, fault error) error {
 		if isPruned(f, fault) {
 			return nil
 		}
@@ -233,8 +242,8 @@ func (m *Mender) findFault(number uint64) error {
 	})
 }
 
-// examine reads every byte of an archived epoch, and checks that it leads to the next. It gives each bad file to onFault.
-func (m *Mender) examine(number uint64, onFault func(archive.File, archive.Check, error) error) error {
+// examine has each file of an archived epoch verified, and checks that it leads to the next. It gives each bad file to onFault.
+func (m *Mender) examine(number uint64, verify archive.Check, onFault func(archive.File, archive.Check, error) error) error {
 	end, err := m.anchor(number)
 	if err != nil {
 		return err
@@ -245,7 +254,7 @@ func (m *Mender) examine(number uint64, onFault func(archive.File, archive.Check
 		}
 		var fault error
 		if f.Epoch == number {
-			fault = m.Archive.Verify(f)
+			fault = m.Archive.Check(f, verify)
 		}
 		if fault == nil {
 			fault = m.Archive.Check(f, check)
@@ -274,7 +283,7 @@ func (m *Mender) anchor(number uint64) (*pb.Checkpoint, error) {
 	if err != nil {
 		m.noteBad(number+1, err)
 	}
-	if m.isBad(number + 1) {
+	if err != nil || m.isBad(number+1) {
 		return store.End(number)
 	}
 	return end, nil

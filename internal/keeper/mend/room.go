@@ -4,8 +4,6 @@ import (
 	"context"
 	"iter"
 
-	"golang.org/x/sync/semaphore"
-
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -23,8 +21,7 @@ func (m *Mender) roomsFor(ctx context.Context, from *donors, donor uint64) iter.
 		if !yield(m.Memory / sharedParts) {
 			return
 		}
-		stored, _ := m.turns.LoadOrStore(donor, semaphore.NewWeighted(1))
-		if turn := stored.(*semaphore.Weighted); turn.Acquire(ctx, 1) == nil {
+		if turn := turnsIn(&m.turns, donor, 1); turn.Acquire(ctx, 1) == nil {
 			defer turn.Release(1)
 			yield(max(m.Memory/aloneParts, memoryOf(from.snapshot), memoryOf(m.Core.LastArchived())))
 		}

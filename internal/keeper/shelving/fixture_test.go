@@ -50,7 +50,10 @@ type archives struct {
 	// silent are further keepers, from which nobody hears.
 	silent []uint64
 	// filesSent counts the old epochs' files that keepers have asked each other for.
-	filesSent atomic.Int64
+	filesSent         atomic.Int64
+	fingerprintsAsked atomic.Int64
+	// busy is set while the open epoch needs the keepers.
+	busy atomic.Bool
 }
 
 type shelver struct {
@@ -89,18 +92,24 @@ func withHistory(t *testing.T, count, idle int, test func(*testing.T, *archives)
 	})
 }
 
-func playEpochs(t *testing.T, count, idle int) *archives {
+func playEpochs(t *testing.T, count, idle int) *archives { return playForked(t, count, idle, 0) }
+
+// playForked returns a history that takes another course from one epoch on.
+func playForked(t *testing.T, count, idle, forkAt int) *archives {
 	const score = 256
 	n := ledgertest.New(t, ledgertest.Config{Weights: append([]uint64{score, score}, make([]uint64, idle)...)})
 	a := &archives{t: t, network: n.Network, sound: memdisk.New()}
 	store := epochs.NewStore(archive.View(a.sound), protocol.NetworkID(n.Network))
 	var entries []*pb.Entry
 	n.OnEntry = func(entry *pb.Entry) { entries = append(entries, proto.CloneOf(entry)) }
-	for range count {
+	for i := range count {
 		get(0, n.Hosts[0].Claim(score, score).Err)
 		n.Seal()
 		get(0, n.Hosts[0].Open().Err)
 		n.Vote(n.Hosts, protocol.FirstRound, n.Honest)
+		if i+1 == forkAt {
+			n.Now += time.Hour.Milliseconds()
+		}
 		epoch := n.Settle()
 		get(0, store.Write(epoch, func(yield func(*pb.Entry, error) bool) {
 			for _, entry := range entries {
@@ -131,8 +140,10 @@ func (a *archives) newKeeper(id uint64, d *memdisk.Disk, server *buckettest.Serv
 		Peers:     func() *http.Client { return &http.Client{Transport: a} },
 		Claim:     func() error { return nil },
 		Refetched: func() {},
+		Busy:      func() bool { return a.busy.Load() },
 		UpToDate:  func() bool { return true },
 	})
+	s.store.Untraced = mender.Untraced
 	s.Mover = &shelving.Mover{Shelf: files, Claim: func() error { return nil }, Core: s, Mender: mender, OnArchive: new(wake.Signal), Logger: logger}
 	return s
 }
@@ -157,6 +168,9 @@ func (a *archives) loseEverywhere(files []archive.File) {
 func (a *archives) RoundTrip(r *http.Request) (*http.Response, error) {
 	if f, isFile := archive.ParseName(strings.TrimPrefix(r.URL.Path, archive.Route)); isFile && f.Epoch <= old {
 		a.filesSent.Add(1)
+	}
+	if strings.HasPrefix(r.URL.Path, "/archive-fingerprint/") {
+		a.fingerprintsAsked.Add(1)
 	}
 	id := get(pki.ParseKeeperName(r.URL.Hostname()))
 	if id > uint64(len(a.keepers)) {

@@ -117,7 +117,7 @@ func (n *inBuckets) wantSameAnswers(id uint64) {
 	n.t.Helper()
 	folder := get(disk.OS(filepath.Join(n.Layout.Data(id), setup.ArchiveFolder)))
 	n.Until("epoch 1 has left the disk", func() bool {
-		return shelf.New(folder, nil).Fingerprint(archive.File{Epoch: 1, Part: archive.Index}) != nil
+		return shelf.New(folder, nil).InBucket(archive.File{Epoch: 1, Part: archive.Index})
 	})
 	if !slices.EqualFunc(answersOnEpoch1(n.t.Context(), n.Cluster, id), n.want, proto.Equal) {
 		n.t.Errorf("keeper %d gives other answers from its bucket", id)
@@ -232,7 +232,7 @@ func tellSlipsWithoutTheBucket(t *testing.T, from *pb.Checkpoint) *keepertest.Cl
 	}
 	folder := get(c.Disk(1).Sub(setup.ArchiveFolder))
 	c.Until("epoch 1 has left the disk", func() bool {
-		return shelf.New(folder, nil).Fingerprint(archive.File{Epoch: 1, Part: archive.Index}) != nil
+		return shelf.New(folder, nil).InBucket(archive.File{Epoch: 1, Part: archive.Index})
 	})
 	c.Until("the index has caught up", func() bool {
 		return slices.Contains(get(get(c.Disk(1).Sub(statements.Folder)).List()), archive.File{Epoch: 1, Part: "transfers-1"}.Name())

@@ -162,7 +162,12 @@ func (m *Mover) storeAll(ctx context.Context) (failure error) {
 		return err
 	}
 	var left []uint64
+	var skipped bool
 	for i, number := range m.onDisk {
+		if m.Mender.Untraced(number) {
+			left, skipped = append(left, number), true // the refill moves what the disk has no room for
+			continue
+		}
 		fault := m.store(number, firstKept)
 		err := m.unlessLost(number, fault)
 		if fault != nil && err == nil {
@@ -174,7 +179,7 @@ func (m *Mover) storeAll(ctx context.Context) (failure error) {
 		}
 		m.Mender.Report(err)
 		failure = cmp.Or(failure, err)
-		if failure == nil {
+		if failure == nil && !skipped {
 			m.copiedUpTo.Store(max(number, m.copiedUpTo.Load()))
 		}
 		if fault != nil || number >= m.base {
@@ -214,6 +219,9 @@ func (m *Mover) copyRemains(number uint64) error {
 // keepBase keeps on the disk, or brings back, the earlier records that exports of the kept epochs need.
 func (m *Mover) keepBase(ctx context.Context, firstKept uint64) error {
 	for number := firstKept; firstKept > 1 && number > m.baseOf; number-- {
+		if m.Mender.Untraced(number) {
+			return nil
+		}
 		err := m.Mender.KeepOnDisk(ctx, archive.File{Epoch: number, Part: archive.Record})
 		if errors.Is(err, bucket.ErrFailed) {
 			return err

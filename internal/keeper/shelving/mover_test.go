@@ -17,7 +17,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/bucket/buckettest"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -323,7 +322,7 @@ func TestRecordsLeaveTheDiskOnceNoKeptEpochNeedsThem(t *testing.T) {
 		for _, kept := range []uint64{9, 2} {
 			k.Mender.KeepEpochs = kept
 			a.runAWhile(k)
-			if moved := k.Shelf.Fingerprint(archive.File{Epoch: 1, Part: archive.Record}) != nil; moved != (kept == 2) {
+			if moved := k.Shelf.InBucket(archive.File{Epoch: 1, Part: archive.Record}); moved != (kept == 2) {
 				t.Errorf("with %d epochs kept, the first record has moved: %t", kept, moved)
 			}
 		}
@@ -343,7 +342,7 @@ func (a *archives) serveFirst(k *shelver) {
 	for _, f := range archive.KeptFilesOf(1) {
 		get(0, disk.WriteFile(k.disk, f.Name(), a.file(f)))
 	}
-	k.end = get(a.keepers[1].store.End(1))
+	_, k.end = get2(a.keepers[1].store.Checkpoints(1))
 }
 
 func TestAHungBucketDelaysNoKeeperThatHasRoomToCatchUp(t *testing.T) {
@@ -409,18 +408,6 @@ func TestARefillThatIsGivenUpEndsAtOnceThoughItsBucketHangs(t *testing.T) {
 			stop()
 			time.Sleep(claimTakes)
 		}
-	})
-}
-
-func TestKnownIssueAHungBucketDelaysARefillOfAnEmptyOrSmallDisk(t *testing.T) {
-	testmode.Full(t)
-	withHistory(t, 20, 0, func(t *testing.T, a *archives) {
-		k := a.newKeeper(1, memdisk.New(), new(buckettest.Server))
-		k.end = &pb.Checkpoint{Epoch: 1}
-		k.server.Fail(buckettest.Hung)
-		start := time.Now()
-		get(0, k.Mender.Fill(t.Context(), 2, a.end))
-		knownbug.Want(t, time.Since(start) == 0, "it takes %v of virtual time", time.Since(start))
 	})
 }
 

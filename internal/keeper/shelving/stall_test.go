@@ -3,22 +3,15 @@
 package shelving_test
 
 import (
-	"fmt"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/storage/archive"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
-// The indexes that readers ask for come back first, and take all the places for repaired epochs.
-func TestKnownIssueReadersStallTheRepairOfALostBucket(t *testing.T) {
+// The indexes that readers ask for come back first, and must not take all the places for repaired epochs.
+func TestReadersDoNotStallTheRepairOfALostBucket(t *testing.T) {
 	testmode.Full(t)
-	// The keeper's own scan races with the first repairs.
-	knownbug.WantEveryTime(t, 5, func() (bool, string) { return refillsALostBucket(t) })
-}
-
-func refillsALostBucket(t *testing.T) (whole bool, did string) {
 	const history, read = 80, 70
 	withHistory(t, history, 0, func(t *testing.T, a *archives) {
 		a.runAWhile(a.keepers[0])
@@ -34,8 +27,8 @@ func refillsALostBucket(t *testing.T) (whole bool, did string) {
 		}
 		a.runAWhile(k)
 		a.runAWhile(k)
-		back := len(k.server.Paths())
-		whole, did = back == len(lost), fmt.Sprintf("%d of %d files are back, and it says: %v", back, len(lost), k.Mender.Trouble())
+		if back := len(k.server.Paths()); back != len(lost) {
+			t.Errorf("%d of %d files are back, and it says: %v", back, len(lost), k.Mender.Trouble())
+		}
 	})
-	return whole, did
 }

@@ -44,35 +44,42 @@ type Found[T any] struct {
 // step is a span that a search has still to pass.
 type step[T any] struct {
 	span
-	// Once it is read, an epoch has its items, and a longer span the parts that may have any.
-	read  bool
-	items []T
-	parts mask
+	// Once it is fetched, an epoch has its items, and a longer span the parts that may have any. It counts only once it is read.
+	fetched, read bool
+	items         []T
+	parts         mask
 }
 
 // Find calls read, side by side, for the epochs that may name a host, and returns their items in the search's order.
-// It stops early if that takes too many files.
+// It stops early if that takes too many files. A bucket has it fetch further ahead, but it ends where any other keeper's would.
 func Find[T any](x *Index, search Search, read func(epoch uint64) ([]T, error)) (found Found[T], _ error) {
 	term := epochs.Term(search.Host)
 	steps := stepsFor[T](search, widestSpans(search.First, search.Last))
-	for len(steps) > 0 && len(found.Items) < search.Want && found.Reads < mostReads {
-		var reading errgroup.Group
-		for _, s := range unread(steps, x.readsAtOnce(search, steps[0].span)) {
-			found.Reads++
-			readStep := func() (err error) {
-				s.read = true
-				if s.isEpoch() {
-					s.items, err = reachAndRead(search.Reach, s.first, read)
-				} else {
-					s.parts, err = x.partsWith(s.span, term)
-				}
-				return err
-			}
-			reading.Go(func() error { return panics.Catch(readStep) })
+	fetch := func(s *step[T]) (err error) {
+		s.fetched = true
+		if s.isEpoch() {
+			s.items, err = reachAndRead(search.Reach, s.first, read)
+		} else {
+			s.parts, err = x.partsWith(s.span, term)
 		}
-		if err := reading.Wait(); err != nil {
+		return err
+	}
+	for counted := 0; len(steps) > 0 && len(found.Items) < search.Want && counted < mostReads; {
+		round := firstWhere(steps, readsAtOnce, isUnread)
+		var fetching errgroup.Group
+		if slices.ContainsFunc(round, isUnfetched) {
+			for _, s := range firstWhere(steps, x.readsAtOnce(search, steps[0].span), isUnfetched) {
+				found.Reads++
+				fetching.Go(func() error { return panics.Catch(func() error { return fetch(s) }) })
+			}
+		}
+		if err := fetching.Wait(); err != nil {
 			return found, err
 		}
+		for _, s := range round {
+			s.read = true
+		}
+		counted += len(round)
 		steps = expand(search, steps)
 		for len(steps) > 0 && steps[0].read && len(found.Items) < search.Want {
 			found.Items, steps = append(found.Items, steps[0].items...), steps[1:]
@@ -117,10 +124,13 @@ func stepsFor[T any](search Search, spans []span) (steps []*step[T]) {
 	return steps
 }
 
-// unread returns the first steps that have not been read.
-func unread[T any](steps []*step[T], most int) (first []*step[T]) {
+func isUnread[T any](s *step[T]) bool    { return !s.read }
+func isUnfetched[T any](s *step[T]) bool { return !s.fetched }
+
+// firstWhere returns the first steps that pass a test.
+func firstWhere[T any](steps []*step[T], most int, passes func(*step[T]) bool) (first []*step[T]) {
 	for _, s := range steps {
-		if !s.read && len(first) < most {
+		if passes(s) && len(first) < most {
 			first = append(first, s)
 		}
 	}

@@ -7,11 +7,10 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/epochs"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 // A client wants two keepers to give the same page. Here each epoch is read, and has none of the lines that are wanted.
-func TestKnownIssueABucketMovesTheEndOfAStatementsPage(t *testing.T) {
+func TestABucketDoesNotMoveTheEndOfAStatementsPage(t *testing.T) {
 	h := &history{net: ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}}), store: epochs.NewStore(nil, nil)}
 	h.Index = get(Open(memdisk.New(), h, slog.Default()))
 	nextPage := func(inBucket bool) uint64 {
@@ -19,6 +18,7 @@ func TestKnownIssueABucketMovesTheEndOfAStatementsPage(t *testing.T) {
 		search := Search{Host: "quiet", First: 1, Last: 2 * mostReads, OldestFirst: true, Want: 1000}
 		return get(Find(h.Index, search, func(uint64) ([]int, error) { return nil, nil })).Next
 	}
-	with, without := nextPage(true), nextPage(false)
-	knownbug.Want(t, with == without, "the next page begins at epoch %d with a bucket, and at %d without", with, without)
+	if with, without := nextPage(true), nextPage(false); with != without {
+		t.Errorf("the next page begins at epoch %d with a bucket, and at %d without", with, without)
+	}
 }

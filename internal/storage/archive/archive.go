@@ -12,6 +12,7 @@
 package archive
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -231,6 +232,14 @@ func (a *Archive) Check(f File, check Check) error {
 	}
 	defer table.Close()
 	return check(table)
+}
+
+// CheckUntil is Check, with reads that fail once ctx has ended.
+func (a *Archive) CheckUntil(ctx context.Context, f File, check Check) error {
+	return a.Check(f, func(table *Table) error {
+		table.in = untilDone{ctx, table.in}
+		return check(table)
+	})
 }
 
 // Path names a file for an error message.

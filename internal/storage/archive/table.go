@@ -21,6 +21,7 @@ type Table struct {
 	io.Closer
 	in   io.ReaderAt
 	path string
+	size int64
 	rows uint64
 	// room is 0, unless this is a copy that may be forged.
 	room uint64
@@ -39,7 +40,7 @@ func ReadTable(in io.ReaderAt, size int64, f File, path string) (*Table, error) 
 // readTable checks all but the blocks. The header makes sure that a file under
 // the wrong name is not taken for another epoch.
 func readTable(in io.ReaderAt, size int64, f File, path string, known directories, room uint64) (*Table, error) {
-	t := &Table{in: in, path: path, room: room, pages: &readPages{byNumber: map[uint64]columns.Keys{}}}
+	t := &Table{in: in, path: path, size: size, room: room, pages: &readPages{byNumber: map[uint64]columns.Keys{}}}
 	t.parsedBasis = sync.OnceValues(t.readBasis)
 	want := header(plainMagic, f)
 	head, err := t.read(0, uint32(min(int64(len(want)), size)))
@@ -104,6 +105,9 @@ func (t *Table) readDirectory(directory extent, offset uint64) error {
 	return nil
 }
 
+// Size returns the number of bytes.
+func (t *Table) Size() int64 { return t.size }
+
 // Len returns the number of rows.
 func (t *Table) Len() uint64 { return t.rows }
 
@@ -131,7 +135,17 @@ func (t *Table) Scan(from []byte) iter.Seq2[Row, error] {
 	}
 }
 
-// Verify reads and checks every byte.
+// VerifyChecksums reads every byte, and unpacks none. It finds any damage that a file has come to since it was verified.
+func (t *Table) VerifyChecksums() error {
+	for _, b := range slices.Concat(t.keyPages, []block{{extent: t.basis}}, t.blocks) {
+		if _, err := t.readBlock(b.extent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Verify reads and unpacks every block.
 func (t *Table) Verify() error {
 	if _, err := t.allKeys(); err != nil {
 		return err

@@ -42,11 +42,19 @@ func (a *Archive) Source() Source { return FolderSource(a.dir) }
 // Copy fetches a file, checks every byte and stores it durably, replacing any
 // that is there. So it also repairs a damaged file. The copy must pass any further checks too.
 func (a *Archive) Copy(ctx context.Context, source Source, f File, checks ...Check) error {
-	return a.CopyWithin(ctx, slices.Values([]uint64{0}), source, f, checks...)
+	return a.CopyWithin(ctx, anyRoom, source, f, func(Sum, int64) []Check { return slices.Concat([]Check{(*Table).Verify}, checks) })
 }
 
-// CopyWithin is Copy for a file that may be forged. It checks that in one room after another, while it fails with ErrNoRoom.
-func (a *Archive) CopyWithin(ctx context.Context, rooms iter.Seq[uint64], source Source, f File, checks ...Check) error {
+var anyRoom = slices.Values([]uint64{0})
+
+// copyBytes is how much of a file is read or written at a time.
+const copyBytes = 256 << 10
+
+// ChecksFor says what a copy with some sum and size must pass.
+type ChecksFor func(sum Sum, size int64) []Check
+
+// CopyWithin is Copy for a file that may be forged. It runs only the checks that it is given, in one room after another while they fail with ErrNoRoom.
+func (a *Archive) CopyWithin(ctx context.Context, rooms iter.Seq[uint64], source Source, f File, checksFor ChecksFor) error {
 	in, err := source(ctx, f)
 	if err != nil {
 		return err
@@ -57,14 +65,15 @@ func (a *Archive) CopyWithin(ctx context.Context, rooms iter.Seq[uint64], source
 		return cannotStore(err)
 	}
 	defer draft.Discard()
-	size, err := io.Copy(ownDisk{draft}, io.LimitReader(in, MaxFileBytes))
+	sum := newSummer()
+	size, err := io.CopyBuffer(io.MultiWriter(ownDisk{draft}, sum), io.LimitReader(in, MaxFileBytes), make([]byte, copyBytes))
 	if err != nil {
 		return err
 	}
 	if err := draft.Sync(); err != nil {
 		return cannotStore(err)
 	}
-	err = checkCopy(untilDone{ctx, draft}, size, f, rooms, checks)
+	err = checkCopy(untilDone{ctx, draft}, size, f, rooms, checksFor(sum.finish(), size))
 	if errors.Is(err, ErrNoRoom) && ctx.Err() != nil {
 		return ctx.Err() // the wait for a larger room was cut short
 	}
@@ -82,9 +91,7 @@ func checkCopy(in io.ReaderAt, size int64, f File, rooms iter.Seq[uint64], check
 	err := ErrNoRoom
 	for room := range rooms {
 		var table *Table
-		if table, err = readTable(in, size, f, f.Name(), directories{}, room); err == nil {
-			err = table.Verify()
-		}
+		table, err = readTable(in, size, f, f.Name(), directories{}, room)
 		for i := 0; i < len(checks) && err == nil; i++ {
 			err = checks[i](table)
 		}
@@ -123,7 +130,7 @@ func (d ownDisk) Write(p []byte) (int, error) {
 	return n, cannotStore(err)
 }
 
-// Fill copies the files that are missing from epochs first to last. Openings and
+// Fill copies the files that are missing from epochs first to last, from a source that has verified them. Openings and
 // proofs are copied from epoch firstOpenings on, and only if the source has them.
 // After a failure, the next call resumes where this one stopped. Calls may run
 // side by side, each on its own range.
@@ -148,7 +155,7 @@ func (a *Archive) fill(ctx context.Context, source Source, f File) error {
 	if has, err := a.Exists(f); has || err != nil {
 		return err
 	}
-	err := a.Copy(ctx, source, f)
+	err := a.CopyWithin(ctx, anyRoom, source, f, func(Sum, int64) []Check { return []Check{(*Table).VerifyChecksums} })
 	if f.Part.Prunable() && errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

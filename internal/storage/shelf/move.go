@@ -3,6 +3,7 @@ package shelf
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -78,7 +79,7 @@ func (s *Shelf) upload(store *bucket.Bucket, f archive.File, local *io.SectionRe
 	}
 	table, err := archive.ReadTable(local, local.Size(), f, s.Path(f.Name()))
 	if err == nil {
-		err = table.Verify()
+		err = table.VerifyChecksums()
 	}
 	if err != nil || fault == nil {
 		return err
@@ -112,7 +113,7 @@ func (s *Shelf) checkReplaceable(store *bucket.Bucket, f archive.File, local *ar
 }
 
 func (s *Shelf) newStub(f archive.File, local *io.SectionReader, contents Contents) (*stub, error) {
-	reads := &recorder{ReaderAt: local, on: true}
+	reads := &recorder{ReaderAt: local}
 	table, err := archive.ReadTable(reads, local.Size(), f, s.Path(f.Name()))
 	if err != nil {
 		return nil, err
@@ -120,9 +121,7 @@ func (s *Shelf) newStub(f archive.File, local *io.SectionReader, contents Conten
 	if err := contents.ReadEssentials(f, table); err != nil {
 		return nil, err
 	}
-	reads.on = false
-	made := &stub{stubID: stubID{name: f.Name()}, size: local.Size(), kept: reads.pieces}
-	made.fingerprint, err = contents.Fingerprint(f, table)
+	made := &stub{stubID: stubID{name: f.Name()}, size: local.Size(), kept: reads.pieces, fingerprint: []byte(rand.Text())}
 	chunk := make([]byte, bucket.ChunkBytes)
 	for offset := int64(0); offset < made.size && err == nil; offset += bucket.ChunkBytes {
 		chunk = chunk[:min(bucket.ChunkBytes, made.size-offset)]
@@ -132,17 +131,14 @@ func (s *Shelf) newStub(f archive.File, local *io.SectionReader, contents Conten
 	return made, err
 }
 
-// recorder notes the ranges that are read while it is on.
+// recorder notes the ranges that are read.
 type recorder struct {
 	io.ReaderAt
-	on     bool
 	pieces []piece
 }
 
 func (r *recorder) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := r.ReaderAt.ReadAt(p, offset)
-	if r.on {
-		r.pieces = append(r.pieces, piece{offset, slices.Clone(p[:n])})
-	}
+	r.pieces = append(r.pieces, piece{offset, slices.Clone(p[:n])})
 	return n, err
 }

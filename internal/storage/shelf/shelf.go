@@ -7,6 +7,7 @@ package shelf
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -67,9 +68,12 @@ func (s *Shelf) Open(name string) (disk.File, error) {
 	return file{Reader: s.newReader(stub), shelf: s, stub: stub}, local.Close()
 }
 
-// Fingerprint returns the one that a file was moved with, or nil unless it is in the bucket alone.
+// InBucket reports whether a file is in the bucket alone, and has a sound stub.
+func (s *Shelf) InBucket(f archive.File) bool { return s.stubOf(f) != nil }
+
+// Fingerprint returns the one that a file was moved with, or nil. Only versions 5 to 7 have stored any.
 func (s *Shelf) Fingerprint(f archive.File) []byte {
-	if stub := s.stubOf(f); stub != nil {
+	if stub := s.stubOf(f); stub != nil && len(stub.fingerprint) == sha256.Size {
 		return stub.fingerprint
 	}
 	return nil
@@ -160,6 +164,9 @@ type file struct {
 	shelf *Shelf
 	stub  *stub
 }
+
+// ChunkSums makes a moved file an archive.Summed.
+func (f file) ChunkSums() []byte { return f.stub.sums }
 
 func (f file) ReadAt(p []byte, offset int64) (int, error) {
 	if kept := f.stub.keptAt(offset, len(p)); kept != nil {

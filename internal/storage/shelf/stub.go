@@ -13,7 +13,8 @@ import (
 )
 
 // A stub is the magic, the file's name and a newline, some pieces, and a checksum of all that (4 bytes). A piece is a number,
-// a length and that much data. The first has the file's size and the sums, and the second the fingerprint. The rest are kept ranges.
+// a length and that much data. The first has the file's size and the sums, and the second the fingerprint, or else
+// shorter random text that matches no other keeper's. The rest are kept ranges.
 const (
 	stubMagic    = "assay/2/shelved/"
 	checksumSize = 4

@@ -1494,8 +1494,10 @@ type GetStatusResponse struct {
 	NetworkId string `protobuf:"bytes,25,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	// The release of the program that answers, as `assay version` prints it.
 	Version string `protobuf:"bytes,26,opt,name=version,proto3" json:"version,omitempty"`
-	// Set if the keeper serves, but is not ready because it still lacks proofs that it may have lost.
+	// Set if the keeper serves, but is not ready because it still lacks proofs that it may have lost, or older epochs.
 	FetchingProofs bool `protobuf:"varint,40,opt,name=fetching_proofs,json=fetchingProofs,proto3" json:"fetching_proofs,omitempty"`
+	// How many older epochs it has yet to copy from the others. It votes meanwhile, and refuses look-ups of those.
+	EpochsToCopy uint64 `protobuf:"varint,70750,opt,name=epochs_to_copy,json=epochsToCopy,proto3" json:"epochs_to_copy,omitempty"`
 	// Keepers that the last roster ordered lacks, and that go on counting until their successor has caught up.
 	Leaving []*Keeper `protobuf:"bytes,70,rep,name=leaving,proto3" json:"leaving,omitempty"`
 	// The backups that are listed or fed, and the last entry that decided an order or settled an epoch.
@@ -1716,6 +1718,13 @@ func (x *GetStatusResponse) GetFetchingProofs() bool {
 		return x.FetchingProofs
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetEpochsToCopy() uint64 {
+	if x != nil {
+		return x.EpochsToCopy
+	}
+	return 0
 }
 
 func (x *GetStatusResponse) GetLeaving() []*Keeper {
@@ -4326,7 +4335,7 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\adecided\x18\x01 \x01(\fR\adecided\x12\x16\n" +
 	"\x06called\x18\x02 \x01(\fR\x06called\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\fR\x06opened\"\x12\n" +
-	"\x10GetStatusRequest\"\x90\t\n" +
+	"\x10GetStatusRequest\"\xb8\t\n" +
 	"\x11GetStatusResponse\x12\x16\n" +
 	"\x06keeper\x18\x01 \x01(\x04R\x06keeper\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12\x12\n" +
@@ -4359,7 +4368,8 @@ const file_assay_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"network_id\x18\x19 \x01(\tR\tnetworkId\x12\x18\n" +
 	"\aversion\x18\x1a \x01(\tR\aversion\x12'\n" +
-	"\x0ffetching_proofs\x18( \x01(\bR\x0efetchingProofs\x12*\n" +
+	"\x0ffetching_proofs\x18( \x01(\bR\x0efetchingProofs\x12&\n" +
+	"\x0eepochs_to_copy\x18ި\x04 \x01(\x04R\fepochsToCopy\x12*\n" +
 	"\aleaving\x18F \x03(\v2\x10.assay.v1.KeeperR\aleaving\x12*\n" +
 	"\abackups\x18Z \x03(\v2\x10.assay.v1.BackupR\abackups\x12!\n" +
 	"\fbooked_index\x18[ \x01(\x04R\vbookedIndex\x12%\n" +
