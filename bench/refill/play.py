@@ -108,7 +108,7 @@ def play(args: argparse.Namespace, cleanup: ExitStack) -> dict[str, float]:
         swarm.kill()
 
     data = Path(f"net/keeper-{WIPED}/data")
-    source = ["--network", "net/network.json", "--keys", f"net/keeper-{WIPED}/keys", "--data", str(data)]
+    source = ["--network", "net/network.json", "--data", str(data)]
     if args.bucket:
         source += ["--bucket", args.bucket]
     net.assay("keeper", "backup", *source, "backup")
@@ -131,7 +131,8 @@ def play(args: argparse.Namespace, cleanup: ExitStack) -> dict[str, float]:
     wiped.wait()
     shutil.rmtree(data)
     began = time.monotonic()
-    net.assay("keeper", "restore", *source, *(["--keep-epochs", "2", "--keep-openings", "2"] if args.bucket else []), "backup")
+    shelving = ["--keys", f"net/keeper-{WIPED}/keys", "--keep-epochs", "2", "--keep-openings", "2"] if args.bucket else []
+    net.assay("keeper", "restore", *source, *shelving, "backup")
     return result | {"restore s": round(time.monotonic() - began, 2)}
 
 
