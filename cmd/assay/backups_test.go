@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 func TestAKeeperMendsItsBackupBeforeItConfirmsADebit(t *testing.T) {
@@ -53,6 +54,22 @@ func TestTheWordOfAKeeperThatFeedsNoMoreListsNoBackup(t *testing.T) {
 		t.Errorf("the status says %q", notes)
 	}
 	expectOn(t, c, backupsCommand(), 0, "No backup is listed", "close")
+}
+
+func TestAKeeperThatIsLeavingStillFeedsItsBackup(t *testing.T) {
+	t.Parallel()
+	feeder := &pb.GetStatusResponse{
+		FedBackup: 9, Backups: []*pb.Backup{{Id: 9, Feeders: []uint64{1, 2}, Stamp: 1}},
+		Epoch: &pb.Epoch{Version: protocol.Version7}, Roster: &pb.Roster{Keepers: []*pb.Keeper{{Id: 1}, {Id: 2}}},
+	}
+	status := &pb.NetworkStatus{
+		Ready:   true,
+		Keepers: []*pb.NetworkStatus_Report{{Keeper: 2, Status: feeder}, {Keeper: 3}},
+		Leaving: []*pb.NetworkStatus_Report{{Keeper: 1, Status: feeder}},
+	}
+	if notes := strings.Join(backupNotes(status), "\n"); !strings.HasPrefix(notes, "Backup 9, fed by keepers 1, 2, has 0 settled epochs") {
+		t.Errorf("the status says %q", notes)
+	}
 }
 
 func TestALostBackupIsReplacedInItsPlace(t *testing.T) {

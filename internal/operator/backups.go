@@ -80,7 +80,7 @@ func AsFedNow(known []*pb.Backup, status *pb.NetworkStatus) (current []*pb.Backu
 }
 
 func feedersOf(id uint64, status *pb.NetworkStatus) (keepers []uint64) {
-	for _, report := range status.GetKeepers() {
+	for _, report := range slices.Concat(status.GetKeepers(), status.GetLeaving()) {
 		if report.GetStatus().GetFedBackup() == id {
 			keepers = append(keepers, report.GetKeeper())
 		}
