@@ -19,6 +19,9 @@ import (
 // idSuffix makes the name of the file that says whose a receipt is. The receipt itself has only rows, as scripts pay each line.
 const idSuffix = ".id"
 
+// givenSuffix makes the name of the file with all the rows of a debit that left some out. A later network has only their hash.
+const givenSuffix = ".given"
+
 const adviceOnLostDebit = `This network lacks the debit of which %s is the receipt, and the earnings that it paid.
 It was founded from a backup that payments did not wait for. Found it again from a later backup, or with --survivor.
 If there is neither, credit with --earnings just what each row lacks`
@@ -58,6 +61,24 @@ func transfer(ctx context.Context, o operator.Operator, id string, rows []csvfil
 		return count, fmt.Errorf("%w\n"+adviceOnLostDebit, err, receipt)
 	}
 	return count, err
+}
+
+// writeReceiptOf writes all the rows only once the receipt is known to be this debit's.
+func writeReceiptOf(path, id string, count operator.Transferred) error {
+	if err := writeReceipt(path, id, csvfile.FormatAmounts(count.Carried)); err != nil || len(count.Short) == 0 {
+		return err
+	}
+	return disk.Replace(path+givenSuffix, csvfile.FormatAmounts(count.Given), 0o600)
+}
+
+// readGiven returns nil for a receipt that has no such file. The rows count only if they have the hash that is on the record.
+func readGiven(receipt string) ([]csvfile.Amount, error) {
+	text, err := os.ReadFile(receipt + givenSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	rows, _ := csvfile.ParseReceipt(text)
+	return rows, err
 }
 
 // writeReceipt never changes a file, which may be the receipt of an order that is still to be paid.

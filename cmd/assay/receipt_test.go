@@ -1,11 +1,15 @@
 package main
 
 import (
+	"encoding/hex"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -32,6 +36,36 @@ func backupOf(t *testing.T, c *keepertest.Cluster) (last *pb.Checkpoint) {
 		last = item.GetAfter()
 	}
 	return last
+}
+
+func TestAnEarlierNetworksReceiptThatLeftRowsOutIsEvidence(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c, key, receipts := keepertest.New(t, keepertest.Options{}), filepath.Join(t.TempDir(), "pay.key"), t.TempDir()
+	secret, err := keys.Generate(key)
+	noError(t, err)
+	expectOn(t, c, keysCommand(), 0, "may debit", "grant", hex.EncodeToString(keys.Public(secret)), "--may", "debit", "--limit", "none")
+	rows, receipt := fileHolding(t, "name,amount\nhost-0,1000000000000000\nhost-1,9\n"), filepath.Join(receipts, "paid.csv")
+	debit := []string{"--operator-key", key, "--id", "pay", "--csv", rows, "--receipt", receipt}
+	expectOn(t, c, debitCommand(), 0, "1 debited now", debit...)
+	c.Play()
+	books := backupOf(t, c)
+	noRows := func(*pb.PastOrder) (*pb.Order, error) { return nil, nil }
+	check := func() error {
+		_, err := remains{receipts: []string{receipts}}.checkEvidence(books, operator.IndexOrders(books, noRows))
+		return err
+	}
+	noError(t, check())
+
+	// A repeat mends the receipt of an earlier release.
+	noError(t, os.Remove(receipt+givenSuffix))
+	expectOn(t, c, debitCommand(), 0, "1 already", debit...)
+	noError(t, check())
+
+	noError(t, os.WriteFile(receipt, []byte(strings.Replace(textOf(t, receipt), ",9\n", ",8\n", 1)), 0o600))
+	if check() == nil {
+		t.Error("the receipt of another debit under that ID passes")
+	}
 }
 
 func TestAfterARefoundingARepeatByAFormerNameIsSaidToBeCarriedOut(t *testing.T) {

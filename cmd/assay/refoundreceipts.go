@@ -95,8 +95,9 @@ func readReceipts(path string) (receipts []operator.Receipt, _ error) {
 		if !isReceipt {
 			return fmt.Errorf("%s has an ID beside it, but is no receipt", file)
 		}
-		receipts = append(receipts, operator.Receipt{ID: strings.TrimRight(string(id), "\r\n"), Rows: rows})
-		return nil
+		given, err := readGiven(file)
+		receipts = append(receipts, operator.Receipt{ID: strings.TrimRight(string(id), "\r\n"), Rows: rows, Given: given})
+		return err
 	})
 	if err == nil && len(receipts) == 0 {
 		err = fmt.Errorf("%s has no receipt of a debit with its %s file beside it, and no file of `assay payouts run`", path, idSuffix)

@@ -56,7 +56,7 @@ A debit needs four keepers of six, or of five. With fewer it exits with 3 and wr
 receipt. Among five, --keepers 3 lets it go on, though a liar could then have it paid twice.`
 		cmd.Flags().Lookup("earnings").Usage = "take only earnings, as a file from assay earnings does in any case"
 		cmd.Flags().StringVar(&f.paymentsKeyFile, "payments-key", "", "sign with the payments key in this `file`")
-		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`, and the ID to FILE.id; a repeat gives the same")
+		cmd.Flags().StringVar(receipt, "receipt", "", "write the rows that were debited to this CSV `file`, the ID to FILE.id and, if any is left out, all rows to FILE.given; a repeat gives the same")
 		cmd.Flags().BoolVar(deposit, "deposit", false, "leave the earnings, as when a credit is taken back")
 		debitKeepersFlag(cmd, &f.debitKeepers)
 		f.waived.addFlag(cmd)
@@ -142,7 +142,7 @@ func reportShort(cmd *cobra.Command, id string, rows []csvfile.Amount, count ope
 		cmd.PrintErrf("row %d is left out: %s did not have %s\n", number, accountLabel(&pb.Account{Name: row.Name, Key: row.Key}), lacked)
 	}
 	if receipt != "" {
-		return carriedOutBut("has no receipt yet", writeReceipt(receipt, id, csvfile.FormatAmounts(count.Carried)))
+		return carriedOutBut("has no receipt yet", writeReceiptOf(receipt, id, count))
 	}
 	if len(count.Short) > 0 {
 		return exitError{exitBadAnswer, fmt.Errorf("%d of %d rows are left out, and stay so under this ID; all others are debited", len(count.Short), len(rows))}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/assay/internal/operator/csvfile"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -94,11 +93,4 @@ func TestBooksHaveAReceiptsDebitOnlyWithEveryPartThatTookARow(t *testing.T) {
 			t.Errorf("with %s, it has the debit: %v", name, has)
 		}
 	}
-}
-
-func TestKnownIssueAnEarlierNetworksReceiptThatLeftRowsOutIsRefused(t *testing.T) {
-	rows := rowsOf(2)
-	done := booksWith(&pb.PastOrder{Id: "pay", Role: "debit", Short: []uint32{0}, AmountsHash: debitsHash(rows)})
-	has, err := done.HasDebit(Receipt{ID: "pay", Rows: rows[1:]})
-	knownbug.Want(t, has, "the true receipt of a payout by hand is refused: %v", err)
 }

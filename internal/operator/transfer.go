@@ -30,6 +30,8 @@ type Transferred struct {
 	Short []int `json:"short"`
 	// Carried has the other rows, with their keys.
 	Carried []csvfile.Amount `json:"-"`
+	// Given has the keys and amounts of all rows, as they were ordered.
+	Given []csvfile.Amount `json:"-"`
 }
 
 // Direction says what Transfer does with amounts.
@@ -316,6 +318,7 @@ func amountOf(t *pb.Transfer) csvfile.Amount {
 // add counts the rows of the next order, which have some numbers among the given ones.
 func (t *Transferred) add(part []*pb.Transfer, numbers []int, answer *pb.PostOrderResponse, given []csvfile.Amount) {
 	for i, row := range part[:len(numbers)] {
+		t.Given = append(t.Given, csvfile.Amount{Key: row.GetHost(), Amount: amountOf(row).Amount})
 		if _, short := slices.BinarySearch(answer.GetShort(), uint32(i)); short {
 			t.Short = append(t.Short, numbers[i])
 			continue
