@@ -222,6 +222,9 @@ func Open(config Config) (*Keeper, error) {
 // loadIdentity refuses keys that are not those of one keeper of the network. It also returns that keeper's entry.
 func loadIdentity(config Config) (*keys.Identity, *pb.Keeper, error) {
 	identity, err := config.Keys.Identity()
+	if errors.Is(err, fs.ErrNotExist) {
+		identity, err = certifyItself(config)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -238,6 +241,19 @@ func loadIdentity(config Config) (*keys.Identity, *pb.Keeper, error) {
 		return nil, nil, err
 	}
 	return identity, listing, nil
+}
+
+// certifyItself needs no operator, who could do nothing while the record waits for this very keeper.
+func certifyItself(config Config) (*keys.Identity, error) {
+	id, err := members.FindID(config.Keys, config.Network, config.Genesis.GetRoster())
+	if err != nil {
+		return nil, err
+	}
+	if err := config.Keys.CertifyItself(id); err != nil {
+		return nil, err
+	}
+	cmp.Or(config.Logger, slog.Default()).Warn("the TLS certificate or key was lost; curl and Prometheus refuse this keeper until `assay keepers renew`", "keeper", id)
+	return config.Keys.Identity()
 }
 
 // mayGetShareLater reports whether a keeper with a damaged share of the first roster can run: the genesis has the deals, or

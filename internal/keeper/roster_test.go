@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
@@ -158,6 +159,28 @@ func TestCertificateIsRenewedWithoutARestart(t *testing.T) {
 	c.Stop(1)
 	c.Start(1)
 	c.Leader()
+}
+
+func TestAPairRunsOnThoughOneHasLostItsCertificate(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{Keepers: 2})
+	folder := c.Layout.Keys(1)
+	for _, lost := range [][]string{{keys.CertificateFile}, {keys.TLSKeyFile}, {keys.CertificateFile, keys.TLSKeyFile}} {
+		c.Stop(1)
+		for _, name := range lost {
+			get(0, os.Remove(folder.Path(name)))
+		}
+		c.Start(1)
+		c.Leader()
+		if expires := get(folder.Identity()).Expires(); expires.After(time.Now()) {
+			t.Errorf("without %v, its own certificate lasts until %v, so no alert asks for a renewal", lost, expires)
+		}
+		c.Until("both are renewed", func() bool { return failure(c.AsOperator().Renew(t.Context(), c.Authority)) == nil })
+		conn := get(tls.Dial("tcp", c.Network.GetKeepers()[0].GetAddress(), get(pki.ClientConfig(c.Authority.CertPEM))))
+		get(0, conn.Close())
+	}
+	c.Play()
 }
 
 func TestARemovedKeeperSaysSo(t *testing.T) {

@@ -29,13 +29,21 @@ func NewKey() (keyPEM, publicPEM []byte, err error) {
 
 // PublicKey returns the public half of a key that NewKey made.
 func PublicKey(keyPEM []byte) (publicPEM []byte, err error) {
+	key, err := parseKey(keyPEM)
+	if err != nil {
+		return nil, err
+	}
+	return encodePublicKey(key)
+}
+
+func parseKey(keyPEM []byte) (*ecdsa.PrivateKey, error) {
 	block, _ := pem.Decode(keyPEM)
 	if block == nil {
 		return nil, errors.New("the TLS key is not PEM")
 	}
 	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 	if key, ok := parsed.(*ecdsa.PrivateKey); err == nil && ok {
-		return encodePublicKey(key)
+		return key, nil
 	}
 	return nil, errors.New("the TLS key is not an ECDSA key")
 }

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -31,6 +32,18 @@ func (a *Authority) Renew(certPEM []byte, name string, hosts []string) ([]byte, 
 		}
 	}
 	return a.certify(encodePEM(publicBlock, old.RawSubjectPublicKeyInfo), name, hosts)
+}
+
+// Provisional returns a certificate that a keeper's TLS key signs itself. Assay's own programs take it.
+// It has expired, so that any renewal replaces it, and the alert asks for one.
+func Provisional(keyPEM []byte, id uint64) (certPEM []byte, err error) {
+	key, err := parseKey(keyPEM)
+	if err != nil {
+		return nil, err
+	}
+	template := newTemplate(KeeperName(id), 0)
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return encodePEM(certBlock, der), err
 }
 
 // CertPEM returns the certificate in use.

@@ -61,6 +61,22 @@ func (f Folder) SaveCertificate(certificate []byte) error {
 	return Replace(f.Path(CertificateFile), certificate)
 }
 
+// CertifyItself replaces a lost certificate with a provisional one, and a lost TLS key with a new one.
+func (f Folder) CertifyItself(id uint64) error {
+	// No crash may leave the old certificate beside a new key.
+	if err := os.Remove(f.Path(CertificateFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if _, _, err := f.Generate(); err != nil {
+		return err
+	}
+	certificate, err := load(f.Path(TLSKeyFile), func(key []byte) ([]byte, error) { return pki.Provisional(key, id) })
+	if err != nil {
+		return err
+	}
+	return f.SaveCertificate(certificate)
+}
+
 // Identity reads the keeper's keys. Its ID is the one in the certificate.
 func (f Folder) Identity() (*Identity, error) {
 	signing, err := Load(f.Path(SigningFile))
