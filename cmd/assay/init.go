@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -66,7 +67,8 @@ order IDs of one whose keepers are lost. The backup's log is replayed, or a surv
 where that is longer, and the claims of the open epoch are refunded. It says how far
 the copy reaches. That is refused if it lacks a debit in --receipts or an order in
 --confirmed, or ends over 20 s before --ended. Nothing else shows that a copy is
-the last, so it needs one of the first two, or --waive evidence.`,
+the last, so it needs one of the first two, or --waive evidence. Its balances must
+follow from what the keepers of its network have signed, so give --old-network-id.`,
 		Example: `  assay init --dir market --hosts hosts.csv --sites ams,ams,fra,fra,lon,lon $(cat k[1-6].invitation)
   assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:74{1..6}0`,
 		Args: cobra.RangeArgs(1, protocol.MaxKeepers),
@@ -109,8 +111,8 @@ func (f *initFlags) run(cmd *cobra.Command, keepers []string) error {
 	if len(f.newBackups) > 0 && !f.deal {
 		return errors.New("--backup needs --deal; otherwise start the keepers with --backup, and run `assay backups add`")
 	}
-	if len(f.receipts)+len(f.confirmed) > 0 && f.backup == "" {
-		return errors.New("--receipts or --confirmed needs --from-backup")
+	if len(f.receipts)+len(f.confirmed)+len(f.networkID) > 0 && f.backup == "" {
+		return errors.New("--old-network-id, --receipts or --confirmed needs --from-backup")
 	}
 	if (len(f.survivors) > 0 || !f.ended.IsZero()) && f.backup == "" || len(f.totals) > 0 && f.hosts == "" {
 		return errors.New("--ended or --survivor needs --from-backup, and a control total needs --hosts")
@@ -175,11 +177,16 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report str
 		start.Module = module
 		return start, "", nil
 	}
+	needed, err := f.waived.leaves()
+	if err != nil {
+		return nil, "", err
+	}
+	f.onTrust = !slices.Contains(needed, operator.Evidence)
 	start, report, err = f.succeed(cmd.Context())
 	if err != nil {
 		return nil, "", badIfDamaged(err)
 	}
-	if err := f.checkHasEvidence(f.waived); err != nil {
+	if err := f.checkHasEvidence(); err != nil {
 		return nil, "", err
 	}
 	kind := start.Params.GetPuzzle()

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/signing"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 // remains is what is left of a network, as its operator gives it.
@@ -29,6 +30,10 @@ type remains struct {
 	lastEntry uint64
 	// receipts has paths to debits' receipts, and confirmed the IDs of other orders that succeeded.
 	receipts, confirmed []string
+	// networkID is in hex, and empty unless it was given.
+	networkID string
+	// onTrust is set if the operator has waived all evidence.
+	onTrust bool
 }
 
 func (r *remains) addSurvivorFlags(cmd *cobra.Command) {
@@ -41,6 +46,7 @@ func (r *remains) addSurvivorFlags(cmd *cobra.Command) {
 func (r *remains) addEvidenceFlags(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&r.receipts, "receipts", nil, "refuse a backup that lacks a debit whose receipt is at this `path`, which may be a folder; may be repeated")
 	cmd.Flags().StringArrayVar(&r.confirmed, "confirmed", nil, "refuse a backup that lacks the order with this `ID`, such as the last deposit; may be repeated")
+	cmd.Flags().StringVar(&r.networkID, "old-network-id", "", "refuse a backup unless its network has this ID, in `hex`, by which hosts joined")
 }
 
 func backupReachCommand() *cobra.Command {
@@ -78,6 +84,10 @@ func (r remains) replay(ctx context.Context) (checkedBooks, error) {
 		return checkedBooks{}, err
 	}
 	defer b.Close()
+	whose, err := r.checkNetwork(b.Network)
+	if err != nil {
+		return checkedBooks{}, err
+	}
 	if err := r.salvage(ctx, b); err != nil {
 		return checkedBooks{}, err
 	}
@@ -85,8 +95,11 @@ func (r remains) replay(ctx context.Context) (checkedBooks, error) {
 	if err := cmp.Or(err, checkCertain(books.Doubtful)); err != nil {
 		return checkedBooks{}, err
 	}
+	if err := r.checkSigned(ctx, b, books); err != nil {
+		return checkedBooks{}, err
+	}
 	checked, err := r.checkEvidence(books.Checkpoint, operator.IndexOrders(books.Checkpoint, b.RowsOf(ctx)))
-	return checkedBooks{books, b.Network.GetName(), checked}, err
+	return checkedBooks{books, b.Network.GetName(), checked + whose}, err
 }
 
 // salvage adds to a backup what the survivors have.
@@ -120,6 +133,7 @@ func (r remains) succeed(ctx context.Context) (start *operator.Start, report str
 	if ended := endTokens(books.Checkpoint); ended > 0 {
 		report += fmt.Sprintf("Owners' tokens do not pass on, so owners must make new ones. The old network had %d.\n", ended)
 	}
+	books.AddressKeys = address.WithSpareEnded(books.GetAddressKeys())
 	start = operator.Succeeding(books.Checkpoint)
 	switch {
 	case books.Awaited:

@@ -21,10 +21,14 @@ import (
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/config"
+	"kestrelgrid.example/assay/internal/setup/keys"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 // forgetCommitOf leaves a data folder as if its keeper had died before it noted an order's commit. It returns the order's first entry.
@@ -224,6 +228,66 @@ func TestInitStartsAndListsTheBackupThatItIsGiven(t *testing.T) {
 	if _, unfounded := os.Stat(second.Network()); !strings.Contains(fmt.Sprint(err), "is not empty") || unfounded == nil {
 		t.Errorf("for a second network, init says %v", err)
 	}
+}
+
+func TestASpareThatVersion7MadeEndsWithItsNetwork(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	old, folder := withListedBackup(t)
+	sparePath := filepath.Join(t.TempDir(), "spare.key")
+	spare, err := keys.Generate(sparePath)
+	noError(t, err)
+	unnamed, err := old.AsOperator().NextAddressKey(t.Context(), address.OpenRing(nil), keys.Public(spare))
+	noError(t, err)
+	unnamed.Earlier = nil
+	noError(t, old.AsOperator().SetAddressKey(t.Context(), unnamed))
+	old.Stop(1)
+	start, _, err := remains{backup: folder, ended: time.Unix(1, 0)}.succeed(t.Context())
+	noError(t, err)
+	books, err := start.Genesis(old.Genesis.GetRoster(), t.TempDir())
+	noError(t, err)
+
+	c := keepertest.New(t, keepertest.Options{From: books})
+	r, err := c.AsOperator().Readership(t.Context())
+	noError(t, err)
+	if former := r.FormerReaders(address.InForce(r.Keys)); !r.NeedsNewSpare() || len(former) != 2 {
+		t.Errorf("the old spare has not ended, and the former readers are %x", former)
+	}
+	if said := expectOn(t, c, rekeyCommand(), 0, "address key 2", "--with", sparePath); strings.Contains(said, fmt.Sprintf("%x", keys.Public(spare))) {
+		t.Errorf("the old spare still reads: %s", said)
+	}
+}
+
+// foundOnAnothersBackup gives init the backup of a network that a feeder has made up, with an order under the ID of the last true one.
+func foundOnAnothersBackup(t *testing.T, flags func(madeUp *pb.Network) []string) error {
+	t.Helper()
+	c, folder := withListedBackup(t)
+	expectOn(t, c, creditCommand(), 0, "1 credited now", "--id", "last", "host-0", "7")
+	c.Stop(1)
+	ended := time.Unix(1, 0).Format(time.RFC3339)
+	args := []string{"--waive=", "--dir", t.TempDir(), "--force", "--from-backup", folder, "--confirmed", "last", "--ended", ended, "--deal", "127.0.0.1:7410"}
+	_, err := outputOf(initCommand(), append(args, flags(c.Network)...)...)
+	return err
+}
+
+func TestOnlyABackupOfTheNamedNetworkFoundsOne(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	named := func(n *pb.Network) []string {
+		return []string{"--old-network-id", fmt.Sprintf("%x", protocol.NetworkID(n))}
+	}
+	noError(t, foundOnAnothersBackup(t, named))
+	err := foundOnAnothersBackup(t, func(*pb.Network) []string { return named(&pb.Network{Name: "true"}) })
+	if !strings.Contains(fmt.Sprint(err), "this is a backup of the network") {
+		t.Errorf("init says %v", err)
+	}
+}
+
+func TestKnownIssueAFaultyFeedersForgeryFoundsANetwork(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	err := foundOnAnothersBackup(t, func(*pb.Network) []string { return nil })
+	knownbug.Want(t, err != nil, "with no --old-network-id, the backup of any network founds a new one")
 }
 
 func TestNoTokenOutlivesItsNetwork(t *testing.T) {

@@ -1,31 +1,56 @@
 package main
 
 import (
+	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/operator/payout"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // mostNamed is how many orders a message names.
 const mostNamed = 5
 
 // checkHasEvidence refuses to take a copy on trust.
-func (r remains) checkHasEvidence(waived waiver) error {
-	needed, err := waived.leaves()
-	if err != nil || len(r.receipts)+len(r.confirmed) > 0 || !slices.Contains(needed, operator.Evidence) {
-		return err
+func (r remains) checkHasEvidence() error {
+	if r.onTrust || len(r.receipts)+len(r.confirmed) > 0 {
+		return nil
 	}
 	return operator.Evidence.Lacking("nothing shows that this copy has the last confirmed orders: " +
 		"give --receipts the folder of your payouts, and --confirmed the ID of your last deposit")
+}
+
+// checkNetwork refuses a backup of another network, whose own keys could have signed anything. If it cannot tell, it returns a sentence.
+func (r remains) checkNetwork(network *pb.Network) (string, error) {
+	id := hex.EncodeToString(protocol.NetworkID(network))
+	switch {
+	case r.networkID == "":
+		return fmt.Sprintf("It is of the network %s. See that hosts joined by that ID, or give --old-network-id.\n", id), nil
+	case !strings.EqualFold(r.networkID, id):
+		return "", fmt.Errorf("--old-network-id: this is a backup of the network %s, and not of %.80q", id, r.networkID)
+	}
+	return "", nil
+}
+
+// checkSigned can be waived, since one damaged epoch must not keep the only backup from founding a network.
+func (r remains) checkSigned(ctx context.Context, b *backup.Backup, books backup.Books) error {
+	if r.onTrust {
+		return nil
+	}
+	if err := b.CheckSigned(ctx, books); err != nil {
+		return fmt.Errorf("%w\nUse the other backup. If no keeper was faulty, `assay init --waive evidence` takes this one", err)
+	}
+	return nil
 }
 
 // checkEvidence refuses books that lack an order which the operator knows to have succeeded. It returns a sentence on what it has checked.

@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -28,6 +30,18 @@ func SpareOf(key *pb.AddressKey) (_ Spare, isNamed bool) {
 		}
 	}
 	return Spare{}, false
+}
+
+// WithSpareEnded returns a record's address keys for a network with another operator. That ends a spare which the key in force
+// names. If it names none, nothing would show the new network that its spare is another's, so it gets one that no operator has kept.
+func WithSpareEnded(keys []*pb.AddressKey) []*pb.AddressKey {
+	key := proto.CloneOf(InForce(keys))
+	if _, isNamed := SpareOf(key); key == nil || isNamed || len(key.GetEarlier()) == MaxEarlier {
+		return keys
+	}
+	nobody := make([]byte, ed25519.PublicKeySize)
+	key.Earlier = append(key.Earlier, Spare{Key: nobody, OperatorKey: nobody}.entry())
+	return append(slices.Clone(keys[:len(keys)-1]), key)
 }
 
 // Readers returns the keys that can open an address key, in ascending order.

@@ -13,7 +13,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 )
 
@@ -73,25 +72,29 @@ func TestOneFaultyFeedersEpochGetsNoSoundKeepersWord(t *testing.T) {
 }
 
 // A founder has no keeper to compare with.
-func TestKnownIssueAFaultyFeedersForgeryFoundsANetwork(t *testing.T) {
+func TestOneFaultyFeedersForgedEndingFoundsNoNetwork(t *testing.T) {
 	testmode.Full(t)
-	m, dir := newMarket(t), t.TempDir()
-	get(m.backUp(dir, m.settle(1)))
-	balance := func() (uint64, error) {
-		b, err := Open(dir)
-		if err != nil {
-			return 0, err
+	m, sound := newMarket(t), t.TempDir()
+	m.settle(1)
+	get(m.backUp(sound, m.debit("paid")))
+	for _, forged := range []bool{false, true} {
+		for _, hasLog := range []bool{false, true} {
+			dir := copyOf(t, sound)
+			if forged {
+				get(0, mendtest.Theft.Apply(get(disk.OS(filepath.Join(dir, setup.ArchiveFolder))), 1))
+			}
+			if !hasLog {
+				get(0, os.RemoveAll(filepath.Join(dir, entriesFolder)))
+			}
+			b := get(Open(dir))
+			books, err := b.Books(t.Context())
+			if err == nil {
+				err = b.CheckSigned(t.Context(), books)
+			}
+			if (err != nil) != forged {
+				t.Errorf("forged: %v, with its log: %v, and a founder says: %v", forged, hasLog, err)
+			}
+			get(0, b.Close())
 		}
-		defer b.Close()
-		books, err := b.Books(t.Context())
-		if err != nil {
-			return 0, err
-		}
-		return books.GetAccounts()[0].GetBalance(), nil
 	}
-	sound := get(balance())
-	get(0, mendtest.Theft.Apply(get(disk.OS(filepath.Join(dir, setup.ArchiveFolder))), 1))
-	get(0, os.RemoveAll(filepath.Join(dir, entriesFolder))) // the keepers' attestations there would show it up
-	forged, err := balance()
-	knownbug.Want(t, err != nil || forged == sound, "a new network starts from forged books, in which a balance of %d is %d (%v)", sound, forged, err)
 }

@@ -29,6 +29,9 @@ type Books struct {
 	Unrecalled error
 	// Doubtful has the entries whose orders the books may have carried out against a refusal.
 	Doubtful []DoubtfulEntry
+
+	// challenged is set if the log has the keepers' signature of the last epoch's ending.
+	challenged bool
 }
 
 // Books replays the log that follows the backup's last epoch.
@@ -50,7 +53,14 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 	if err != nil {
 		return Books{}, err
 	}
-	doubts := b.doubtsAbout(ofTail, replayed.View().Roster())
+	challenged := b.wasChallenged(last, replayed.View())
+	books, err := b.booksOf(ctx, last, replayed, b.doubtsAbout(ofTail, replayed.View().Roster()))
+	books.challenged = challenged
+	return books, err
+}
+
+// booksOf is given a ledger that has replayed the log from the last checkpoint.
+func (b *Backup) booksOf(ctx context.Context, last *pb.Checkpoint, replayed *ledger.Ledger, doubts []DoubtfulEntry) (Books, error) {
 	if replayed.Earlier() != nil {
 		books, err := b.earlierBooks(ctx, replayed)
 		books.Doubtful = doubts
