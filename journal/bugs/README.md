@@ -490,3 +490,5 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 148 | [A checker's runner, a proxy, a renewal and an example](148-small-faults.md) |
 | 150 | [Promises were cut, and pages contradicted each other](150-the-docs-slipped.md) |
 | 141 | [A large network could not refill or replace a keeper](141-a-large-network-cannot-refill.md) |
+| 133 | [A feeder's forgery founded a network](a-forged-backup.md) |
+| 148, new | [A lost certificate, a receipt, a spare and a feeder](four-faults-of-the-operators-tools.md) |
