@@ -7,14 +7,16 @@ import (
 	"slices"
 
 	"kestrelgrid.example/assay/internal/operator/csvfile"
+	"kestrelgrid.example/assay/internal/support/canon"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/protocol/address"
 )
 
 // A refounding and the folder can both have lost a debit. Only the bank then knows that its rows are paid.
 
-// lostAddress stands for one that the record has lost with the debit. No payment goes there, since the bank has them all.
-const lostAddress = "lost"
+// lostAddress stands for one that the record has lost with the debit. No account has this tag, so nothing is ever sent there.
+var lostAddress = address.TagOf(canon.New("lost address").Sum())
 
 // finishForgotten asks the bank about each next payout, until this network has planned one of its own.
 func (r *run) finishForgotten(ctx context.Context) error {
