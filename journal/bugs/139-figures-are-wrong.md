@@ -24,6 +24,7 @@ It plays a [twin](../month.md#losses) of each host, and `credit` pays the differ
 | 1,104 for scores that went 10% up and down | A score is ordinary down to the range of the usual ones below their lowest. The command counts such hosts. | `TestUnevenScoresAreNoLoss`, `TestAnUnevenHostIsPricedAtItsUsualPace` |
 | a guess at caps under slightly longer work | Scores stay by one reading, and move by the other. | `TestUnderSlightlyLongerWorkAHostGetsWhatItLostIfItIsCapped` |
 | 14,212 for 12,002, as the price fell after `--to` | The return of weight goes by the later epochs' settings. | `TestTheReturnOfWeightFollowsANewPrice` |
+| the old pay for the return of weight, though the work was halved after `--to` | By one reading nothing counts from then on. | `TestTheReturnOfWeightIsNotPricedInNewUnits` |
 | 4,842 for 4,778 in the first live epoch | Imported weight is rounded by itself, as in the rules. | `TestImportedWeightIsRoundedAsTheRulesDo` |
 | nothing for a host whose long lease had just ended | The span's first checkpoint shows it, and it is named. | `TestAHostThatIsDueBackFromALongLeaseIsNamed` |
 
@@ -36,7 +37,7 @@ It plays a [twin](../month.md#losses) of each host, and `credit` pays the differ
 - An uneven host that misses an epoch leaves the same record whether it would have scored 900 or 1,100, so no amount is within 1% of both. To refuse would refuse every real incident, so it gets its usual pace (`TestKnownIssueAnUnevenHostsMissedEpochIsOnlyEstimated`).
 - A rising weight stops up to 4 short for good, so the difference grows without end: by 5 an epoch of 7,777 in `TestKnownIssueAWeightThatStopsShortIsNotMadeGood`. No one credit equals that.
 
-**Open.** If the units change while weights return, the rest is priced in the old ones (`TestKnownIssueTheReturnOfWeightIgnoresNewUnits`). The later epochs' own records would show it, once they have settled. A host that has shown no pace gets nothing until its first accepted claim.
+**Open.** A host that has shown no pace gets nothing until its first accepted claim.
 
 ## `explain` and `host status`
 

@@ -165,31 +165,38 @@ func (x *incident) addClass(e *pb.Epoch, class string, twins []*twin) (peak uint
 
 // finish adds to each twin what the return of its weight costs in some later epochs, and after them at the last one's prices.
 func (x *incident) finish(later []*pb.Epoch) {
-	rates := map[string][]protocol.Rate{}
+	rates, changes := map[string][]protocol.Rate{}, map[string]bool{}
 	for class := range x.peaks {
-		rates[class] = x.ratesIn(class, later)
+		rates[class], changes[class] = x.ratesIn(class, later)
 	}
 	for _, t := range x.twins {
 		if t.weight > 0 && rates[t.class] != nil {
+			if changes[t.class] {
+				t.doubt = cmp.Or(t.doubt, "the puzzle, cost or work phase changed before its weight was back")
+			}
 			t.playRecovery(protocol.InClass(x.epoch, t.class), rates[t.class])
 		}
 	}
 }
 
 // ratesIn returns the twins' rate in the last epoch and in later ones, until their class ends or its units change.
-func (x *incident) ratesIn(class string, later []*pb.Epoch) []protocol.Rate {
+// Earlier scores say nothing of new units, so one reading then counts nothing more, and the other goes on at the last rate.
+func (x *incident) ratesIn(class string, later []*pb.Epoch) (_ []protocol.Rate, unitsChange bool) {
 	origin := &pb.TableOrigin{Params: protocol.ClassParams(x.epoch, class), PeakPace: x.peaks[class]}
 	rates := []protocol.Rate{protocol.RateOf(origin.GetParams(), origin.GetPeakPace())}
 	for _, e := range later {
 		p := protocol.ClassParams(e, class)
 		if p == nil || p.GetTrial() {
-			return append(rates, protocol.Rate{})
+			return append(rates, protocol.Rate{}), false
 		}
 		if !protocol.SameUnits(origin.GetParams(), p) {
-			break
+			if !x.isOther {
+				rates = append(rates, protocol.Rate{})
+			}
+			return rates, true
 		}
 		origin = &pb.TableOrigin{Params: p, PeakPace: protocol.NextPeak(p, protocol.CarriedPeak(p, origin), x.totals[class])}
 		rates = append(rates, protocol.RateOf(p, origin.GetPeakPace()))
 	}
-	return rates
+	return rates, false
 }

@@ -70,12 +70,9 @@ func TestKnownIssueAnUnevenHostsMissedEpochIsOnlyEstimated(t *testing.T) {
 	knownbug.Want(t, len(misses) == 0, "%q", misses)
 }
 
-func TestKnownIssueTheReturnOfWeightIgnoresNewUnits(t *testing.T) {
-	testmode.Full(t)
-	t.Parallel()
-	longer := change{do: setting(func(p *pb.Params) { p.WorkMs *= 2 }, 2)}
-	misses := story{change: longer, first: 5, last: 5, at: 6, harm: []mishap{unharmed, cutOff, unharmed}}.misses(t)
-	knownbug.Want(t, len(misses) == 0, "%q", misses)
+func TestTheReturnOfWeightIsNotPricedInNewUnits(t *testing.T) {
+	shorter := change{do: setting(func(p *pb.Params) { p.WorkMs /= 2 }, 0.5)}
+	wantPricedRightly(t, story{change: shorter, first: 5, last: 5, at: 7, harm: []mishap{unharmed, cutOff, unharmed}, unpriced: []int{1}})
 }
 
 func TestUnderSlightlyLongerWorkAHostGetsWhatItLostIfItIsCapped(t *testing.T) {

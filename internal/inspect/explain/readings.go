@@ -66,7 +66,7 @@ func agreed(one, other *incident, later []*pb.Epoch) (p Prices) {
 			p.Unpriced = append(p.Unpriced, Unpriced{t.Key, "it was due back from a long absence, and has no recent pace"})
 		case !within(loss.Total(), rival.Total(), agreedDivisor):
 			doubt := cmp.Or(other.twins[key].doubt, "others' paces, by which the pool is shared, had just changed")
-			p.Unpriced = append(p.Unpriced, Unpriced{t.Key, fmt.Sprintf("%s, so it may have lost %d more", doubt, rival.Total()-loss.Total())})
+			p.Unpriced = append(p.Unpriced, Unpriced{t.Key, fmt.Sprintf("%s, so it may have lost about %d more", doubt, rival.Total()-loss.Total())})
 		}
 		if loss.Total() > 0 {
 			p.Losses = append(p.Losses, loss)
