@@ -29,6 +29,17 @@ The owed epochs are copied in runs of 32, the newest first, by the code that a r
 - **Changes of keepers.** A newcomer joins once it has everything, or once a majority of its roster says that each of them has. Always waiting would leave a stolen keeper in the roster for half a day. Never waiting would let six replacements in a row leave nobody with the history. A removal counts at once, so there the operator's command refuses.
 - **Readiness.** A keeper that copies serves, and is not ready. `assay status --wait` is what tells an operator that the next disk may go.
 
+## Measured
+
+`bench/refill` with four keepers and 100 hosts, one run each, on a machine with 20 times as many processes to run as cores. The files are so small that requests and syncs bound the copy, and not the link. It has not been run at full size.
+
+| epochs | MB | bucket | votes after, s | ready after, s | `keeper restore`, s | replays | the others' peak grew by, MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 | 0.9 | none | 1.07 | 1.2 | 0.34 | 0 | 0 |
+| 50 | 6.5 | none | 1.27 | 4.3 | 1.14 | 0 | 2 |
+| 5 | 0.9 | SeaweedFS | 1.16 | 1.5 | 0.91 | 0 | 5 |
+| 50 | 6.5 | SeaweedFS | 1.26 | 5.1 | 3.54 | 0 | 0 |
+
 ## Constants that size would cross
 
 | constant | crossed by | now |
@@ -54,4 +65,5 @@ The owed epochs are copied in runs of 32, the newest first, by the code that a r
 - A network of two keepers, or one that grows from one, has no second word, and so replays every epoch. Its newcomer joins only then.
 - Beside keepers of version 7, which give no sums, a copy still takes a fingerprint or a replay.
 - A run is traced on one core, after it has been copied, and not beside the next.
+- The tree of all facts grows from epoch 1, which comes last. Until it has grown, the keeper gives and signs no proof of a fact.
 - The proofs of the last 48 epochs are each checked against their record, which unpacks it.

@@ -70,6 +70,11 @@ func TestAnEmptyKeeperVotesBeforeItHasTheHistoryAndDoesNotCountAsACopy(t *testin
 	c.Start(3)
 	awaitCopying(c, 3)
 	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(verdictOf(t, c, 3, 1)))
+	last := get(verdictOf(t, c, 1, 3))
+	for fact, err := range c.Client.At(3).Facts(t.Context(), last.GetSeq()) {
+		wantEqual(t, get(fact, err), last)
+		break
+	}
 
 	cautious := c.AsOperator()
 	cautious.Cautious = true

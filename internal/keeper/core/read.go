@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"sort"
 
 	"kestrelgrid.example/assay/internal/keeper/epochs"
@@ -106,10 +105,14 @@ func (c *Core) EpochOfFact(seq uint64) (number uint64, failure error) {
 		return at.Open, nil
 	}
 	// Index i stands for epoch i + 1, so the first that starts later is also the answer's number.
+	// One that cannot be read counts as earlier, since a refill brings the oldest last. Only the answer itself must be read.
 	later := sort.Search(int(at.Open), func(i int) bool {
 		first, err := c.firstFact(uint64(i + 1))
-		failure = cmp.Or(failure, err)
-		return err != nil || first > seq
+		startsLater := err == nil && first > seq
+		if !startsLater {
+			failure = err
+		}
+		return startsLater
 	})
 	return uint64(later), failure
 }
