@@ -113,7 +113,7 @@ func TestOlderEpochsWaitWhileTheOpenOneIsBusy(t *testing.T) {
 
 func TestNoForgeryGetsIntoTheOlderEpochs(t *testing.T) {
 	testmode.Full(t)
-	withArchives(t, func(t *testing.T, a *archives) {
+	withArchives(t, func(_ *testing.T, a *archives) {
 		for _, forgery := range []mendtest.Forgery{mendtest.Verdicts, mendtest.Facts, mendtest.Scores, mendtest.Ending, mendtest.Theft} {
 			forged := a.sound.Clone()
 			get(0, forgery.Apply(forged, 3))
