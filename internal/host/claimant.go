@@ -178,7 +178,8 @@ func (c *claimant) advance(ctx context.Context, v *view) {
 		c.lookAgain(ctx, max(now, next))
 		return
 	}
-	length := c.stepLength()
+	untilNote := c.sendInterimNote(ctx, v, score, now)
+	length := min(c.stepLength(), untilNote)
 	var due <-chan time.Time
 	if untilPost > 0 {
 		length, due = min(length, untilPost), time.After(untilPost)

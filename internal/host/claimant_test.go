@@ -50,11 +50,12 @@ func wantRaisesUntilJustBeforeTheSeal(t *testing.T, rules uint32) {
 		synctest.Wait()
 		wantedPosts := postsAShortEpoch
 		if rules >= protocol.Version7 {
-			if len(noteTimes) != 2 || noteTimes[1]-noteTimes[0] < 200 {
+			// Three interim notes come before the safe post.
+			if len(noteTimes) != 5 || noteTimes[2] >= times[len(times)-1] || noteTimes[3] <= times[len(times)-1] || noteTimes[4]-noteTimes[3] < 200 {
 				t.Fatalf("sent notes at %v for a seal at %d", noteTimes, e.GetSealAt())
 			}
 			// The last takes the place of the closing post. They go by two paths, so there is no reserve post.
-			times = append(times, noteTimes[1])
+			times = append(times, noteTimes[4])
 			wantedPosts--
 		}
 		posts, units := len(times), h.Status().Units

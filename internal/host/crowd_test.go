@@ -45,8 +45,8 @@ func (c crowdedSeal) PostNote(ctx context.Context, q *pb.PostNoteRequest) (*pb.P
 	return c.record.PostNote(ctx, q)
 }
 
-// lostToAQueue returns the share of its score that a wait of 2 s costs a host.
-func lostToAQueue(t *testing.T, atServers bool) float64 {
+// lostToAQueue returns the share of its score that a wait costs a host.
+func lostToAQueue(t *testing.T, wait time.Duration, atServers bool) float64 {
 	claimed := func(queue time.Duration) (share float64) {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRecord(t, equalWeights(1)...)
@@ -59,17 +59,26 @@ func lostToAQueue(t *testing.T, atServers bool) float64 {
 	if calm < 0.98 {
 		t.Fatalf("with no crowd, it claimed %.3f of its work", calm)
 	}
-	return 1 - claimed(2*time.Second)/calm
+	return 1 - claimed(wait)/calm
 }
 
 func TestAQueueAtTheKeepersCostsNoPay(t *testing.T) {
-	if lost := lostToAQueue(t, false); lost >= 0.001 {
+	if lost := lostToAQueue(t, 2*time.Second, false); lost >= 0.001 {
 		t.Errorf("a queue of 2 s cost %.1f%% of the score", 100*lost)
 	}
 }
 
+func TestAStallOfAllServersAcrossTheSealCostsAtMostTwiceItsTime(t *testing.T) {
+	testmode.Full(t)
+	for _, stall := range []time.Duration{2 * time.Second, 3 * time.Second, 5 * time.Second, 9 * time.Second} {
+		if lost := lostToAQueue(t, stall, true); lost > 2*stall.Minutes()+0.001 {
+			t.Errorf("a stall of %v cost %.1f%% of a minute's score", stall, 100*lost)
+		}
+	}
+}
+
 func TestKnownIssueAStallOfAllServersBeforeTheSealCostsPay(t *testing.T) {
-	lost := lostToAQueue(t, true)
+	lost := lostToAQueue(t, 2*time.Second, true)
 	knownbug.Want(t, lost < 0.001, "a queue of 2 s cost %.1f%% of the score", 100*lost)
 }
 

@@ -49,8 +49,8 @@ func TestInACalmEpochAHostSendsFewMessages(t *testing.T) {
 		h.log.wantCalm(t)
 		mu.Lock()
 		defer mu.Unlock()
-		want := map[string]int{"PostClaim": 3, "PostNote": 2, "PostOpening": 1, "GetBriefs": 1, "PostBallot": 1, "Watch": 2, "ReadClocks": 1}
-		if !maps.Equal(messages, want) || copies > 6 {
+		want := map[string]int{"PostClaim": 3, "PostNote": 5, "PostOpening": 1, "GetBriefs": 1, "PostBallot": 1, "Watch": 2, "ReadClocks": 1}
+		if !maps.Equal(messages, want) || copies > 12 {
 			t.Errorf("it sent %v, and %d copies", messages, copies)
 		}
 	})

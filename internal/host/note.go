@@ -16,7 +16,7 @@ import (
 // noteHeadStart is the longest that work waits for a note to leave, which would otherwise wait for a core behind that work.
 const noteHeadStart = 2 * time.Millisecond
 
-// sentNote is a host's last note.
+// sentNote is a host's last closing note.
 type sentNote struct {
 	score uint64
 	// sealAt is the seal that it was meant for. If that moves, keepers may have lost the note.
@@ -33,9 +33,9 @@ func (c *claimant) hasNoted(v *view, score uint64) bool {
 	return c.sendsNotes(v) && c.noted.sealAt == v.epoch.GetSealAt() && score <= c.noted.score
 }
 
-// sendNote raises the claim in the background.
-func (c *claimant) sendNote(ctx context.Context, v *view, score uint64) {
-	c.noted, c.sent = sentNote{score, v.epoch.GetSealAt()}, max(c.sent, score)
+// sendNote raises the claim in the background. Its kind is for the log.
+func (c *claimant) sendNote(ctx context.Context, score uint64, kind string) {
+	c.highestNote, c.sent = max(c.highestNote, score), max(c.sent, score)
 	tree := c.outputs.hashed().Tree(score)
 	sent := make(chan struct{})
 	defer wake.Sleep(ctx, noteHeadStart, sent)
@@ -49,9 +49,9 @@ func (c *claimant) sendNote(ctx context.Context, v *view, score uint64) {
 		case errors.Is(err, errOtherOutputs):
 			c.reportOtherOutputs()
 		case err == nil:
-			c.log.Info("sent a closing note", "score", score)
+			c.log.Info("sent "+kind, "score", score)
 		case ctx.Err() == nil:
-			c.log.Info("no server took a closing note", "score", score, "why", err)
+			c.log.Info("no server took "+kind, "score", score, "why", err)
 		}
 	})
 }

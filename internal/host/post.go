@@ -30,6 +30,10 @@ type posts struct {
 	// sent is the highest score that this process can account for.
 	sent  uint64
 	noted sentNote
+	// highestNote is the score of the highest note of either kind.
+	highestNote uint64
+	// interimAt is the record time at which an interim note was last due.
+	interimAt int64
 	// place is the share of a crowd's notes that the host leaves time for after its own. It is drawn anew for each claim.
 	place float64
 	// inherited is set for a process's first claim, for which posts of earlier processes may still reach the record.
@@ -150,7 +154,8 @@ func (c *claimant) begin(ctx context.Context, v *view, score uint64, early bool)
 	_, noteFollows := plan.closingAfter(c.postedAt)
 	measures := c.last.early && c.posting == nil && noteFollows
 	if closes && plan.notes && !measures && v.clock.now() <= v.epoch.GetSealAt() {
-		c.sendNote(ctx, v, score)
+		c.noted = sentNote{score, v.epoch.GetSealAt()}
+		c.sendNote(ctx, score, "a closing note")
 		return
 	}
 	p := post{score: score, funds: funds(v.standing.GetAccount()), early: early}
@@ -241,7 +246,7 @@ func (c *claimant) explainFailure(p post) {
 	switch reason := pb.ReasonOf(p.error); {
 	case errors.Is(p.error, errOtherOutputs):
 		c.reportOtherOutputs()
-	case reason == pb.Reason_REASON_CONFLICT && p.score <= c.noted.score: // its own note has overtaken it
+	case reason == pb.Reason_REASON_CONFLICT && p.score <= c.highestNote: // its own note has overtaken it
 	case reason == pb.Reason_REASON_CONFLICT:
 		c.noteForeignClaim("a claim conflicts with one on the record")
 	case reason == pb.Reason_REASON_TOO_LATE && c.score.Load() > 0:

@@ -228,6 +228,29 @@ func TestAnHonestHostsNotesCostNoSignatureUntilTheSeal(t *testing.T) {
 	}
 }
 
+func TestInterimNotesLeaveTheClosingOnesUncheckedAndCountIfNothingFollows(t *testing.T) {
+	for interim := range uint64(3) {
+		for _, stalls := range []bool{false, true} {
+			s, want := newSealing(t, 1, 1, protocol.Version7), 270+interim
+			for i := range interim + 1 {
+				s.hold([]*pb.Claim{s.claim(0, 270+i)})
+			}
+			if !stalls {
+				safe := &pb.Command{Kind: &pb.Command_Claim{Claim: s.claim(0, 280)}}
+				s.keepers[0].Submit(get(s.keepers[0].View().Verifier().Verify(safe)), func(ledger.Result) {})
+				s.runTo(s.now + 500)
+				want = 300
+				if checked := s.keepers[0].HoldNotes(s.now, []*pb.Claim{s.claim(0, 290), s.claim(0, want)}); checked > 0 {
+					t.Errorf("after %d interim notes, the closing ones had %d signatures checked", interim+1, checked)
+				}
+			}
+			if score := s.sealedScore(t, 0); score != want {
+				t.Errorf("after %d interim notes, the score is %d, not %d", interim+1, score, want)
+			}
+		}
+	}
+}
+
 func TestAHostCannotHaveNotesCheckedWithoutEnd(t *testing.T) {
 	s, checked := newSealing(t, 1, 1, protocol.Version7), 0
 	for raise := range uint64(100) {

@@ -21,7 +21,10 @@ import (
 const mostValid = 16
 
 // mostStored is how many of one host's notes go to the disk for one challenge, so that forgeries cannot fill that.
-const mostStored = 3 * protocol.NotesAKeeper
+const mostStored = mostInterim + 3*protocol.NotesAKeeper
+
+// mostInterim is how many notes a host sends before its last post.
+const mostInterim = 3
 
 // hostsAWorker is how many hosts make a piece of work worth handing to another core.
 const hostsAWorker = 128
@@ -100,8 +103,9 @@ func (h *Holder) sortIn(view *ledger.View, now int64, claims []*pb.Claim, store 
 	h.sorters <- struct{}{}
 	defer func() { <-h.sorters }()
 	e := view.Summary()
-	wanted := slices.DeleteFunc(h.withoutCopies(e, claims), func(c *pb.Claim) bool { return !view.WantsNote(h.Keeper, e.GetSealAt(), c) })
-	fresh, contested := h.place(e, now, wanted)
+	isUnwanted := func(c *pb.Claim) bool { return !view.WantsNote(h.Keeper, e.GetSealAt(), c) }
+	wanted := slices.DeleteFunc(h.withoutCopies(e, claims), isUnwanted)
+	fresh, contested := h.place(e, now, wanted, isUnwanted)
 	if store != nil && len(fresh) > 0 {
 		store(e, now, fresh)
 	}
@@ -118,7 +122,7 @@ func (h *Holder) withoutCopies(e *pb.Epoch, claims []*pb.Claim) []*pb.Claim {
 }
 
 // place holds the notes that find room. It returns those to store, and those that find none with the unchecked ones that were in their way.
-func (h *Holder) place(e *pb.Epoch, now int64, claims []*pb.Claim) (fresh, contested []*pb.Claim) {
+func (h *Holder) place(e *pb.Epoch, now int64, claims []*pb.Claim, isUnwanted func(*pb.Claim) bool) (fresh, contested []*pb.Claim) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.isFor(e) && e.GetRevision() > h.revision {
@@ -136,6 +140,9 @@ func (h *Holder) place(e *pb.Epoch, now int64, claims []*pb.Claim) (fresh, conte
 		}
 		if !own.wants(claim, e.GetSealAt()) {
 			continue
+		}
+		if len(own.unchecked) == protocol.NotesAKeeper {
+			own.unchecked = slices.DeleteFunc(own.unchecked, isUnwanted) // a post has overtaken interim notes
 		}
 		contested = append(contested, own.place(claim, now)...)
 		own.stored++

@@ -24,7 +24,7 @@ type Sieve struct {
 // Sift returns the notes that could raise a claim, and have not been passed on for the coming seal. A host's first
 // pass unchecked, and later ones only if they are valid. So no forgery takes the place of a real one.
 func (s *Sieve) Sift(view *ledger.View, claims []*pb.Claim) []*pb.Claim {
-	const mostUnchecked = protocol.NotesAKeeper
+	const mostUnchecked = mostInterim + protocol.NotesAKeeper
 	sealAt := view.Summary().GetSealAt()
 	wanted := slices.DeleteFunc(slices.Clone(claims), func(c *pb.Claim) bool { return !view.WantsNote(s.Keeper, sealAt, c) })
 	unchecked, further := s.admit(sealAt, wanted, mostUnchecked)

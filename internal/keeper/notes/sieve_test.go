@@ -25,7 +25,7 @@ func TestOnlyNotesThatCouldCountArePassedOnAndEachOnce(t *testing.T) {
 		forgery.Score += 1 + i
 		forged, further = append(forged, forgery), append(further, h.Note(301+i))
 	}
-	if got := passed(forged...); got != protocol.NotesAKeeper {
+	if got := passed(forged...); got != mostInterim+protocol.NotesAKeeper {
 		t.Errorf("%d forgeries are passed on", got)
 	}
 	for _, want := range []int{1, 0} {

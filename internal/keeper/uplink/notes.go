@@ -25,9 +25,9 @@ import (
 const NotesPath = "/notes/1"
 
 const (
-	// notesWindow is how long before seal_at a keeper takes notes from hosts. One request to each other keeper
-	// carries them all, so that only the first can wait for a handshake.
-	notesWindow = 10 * time.Second
+	// One request to each other keeper carries all the notes of a notesSpan, so that only the first can wait for a handshake.
+	// The last span ends at seal_at. A keeper takes notes from hosts in that, and in the last part in notesParts of the work phase.
+	notesSpan, notesParts = 10 * time.Second, 4
 	// waitingBatches is how many batches wait for a keeper that does not read them. Later ones are dropped.
 	waitingBatches = 64
 	// checkedBatches is how many of other keepers' batches are taken at once, so that a faulty one's forgeries cannot hold the seal up.
@@ -102,7 +102,8 @@ func (s *Service) SpreadNotes(claims []*pb.Claim) {
 // untilSeal returns the time that is left of an epoch's work, and whether that is little enough for notes.
 func untilSeal(e *pb.Epoch, now int64) (left time.Duration, near bool) {
 	left = time.Duration(e.GetSealAt()-now) * time.Millisecond
-	return left, e.GetPhase() == pb.Phase_PHASE_WORK && left >= 0 && left <= notesWindow
+	window := max(notesSpan, time.Duration(e.GetParams().GetWorkMs()/notesParts)*time.Millisecond)
+	return left, e.GetPhase() == pb.Phase_PHASE_WORK && left >= 0 && left <= window
 }
 
 // passOn sends notes to the others among some keepers, if the seal is near.
@@ -117,13 +118,13 @@ func (s *Service) passOn(claims []*pb.Claim, keepers []*pb.Keeper) {
 	_, _ = protodelim.MarshalTo(&batch, &pb.PassNotesRequest{Claims: claims}) // it was decoded, so it can be encoded
 	for _, k := range others {
 		select {
-		case s.uploadTo(k.GetId(), e.GetSealAt(), left).batches <- batch.Bytes():
+		case s.uploadTo(k.GetId(), e.GetSealAt(), left%notesSpan).batches <- batch.Bytes():
 		default:
 		}
 	}
 }
 
-// noteUploads are the requests that carry notes to the other keepers until one seal_at.
+// noteUploads are the requests that carry notes to the other keepers in one span before one seal_at.
 type noteUploads struct {
 	mu     sync.Mutex
 	sealAt int64
@@ -135,23 +136,23 @@ type noteUploads struct {
 // noteUpload is the body of one such request.
 type noteUpload struct {
 	batches chan []byte
-	sealed  <-chan time.Time
+	ended   <-chan time.Time
 	unread  []byte
 }
 
-func (s *Service) uploadTo(keeper uint64, sealAt int64, untilSeal time.Duration) *noteUpload {
+func (s *Service) uploadTo(keeper uint64, sealAt int64, lasts time.Duration) *noteUpload {
 	s.uploads.mu.Lock()
 	defer s.uploads.mu.Unlock()
 	if s.uploads.sealAt != sealAt || !time.Now().Before(s.uploads.endsAt) {
-		s.uploads.sealAt, s.uploads.endsAt, s.uploads.to = sealAt, time.Now().Add(untilSeal), map[uint64]*noteUpload{}
+		s.uploads.sealAt, s.uploads.endsAt, s.uploads.to = sealAt, time.Now().Add(lasts), map[uint64]*noteUpload{}
 	}
 	if upload := s.uploads.to[keeper]; upload != nil {
 		return upload
 	}
-	upload := &noteUpload{batches: make(chan []byte, waitingBatches), sealed: time.After(untilSeal)}
+	upload := &noteUpload{batches: make(chan []byte, waitingBatches), ended: time.After(lasts)}
 	s.uploads.to[keeper] = upload
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), untilSeal+time.Second)
+		ctx, cancel := context.WithTimeout(context.Background(), lasts+time.Second)
 		defer cancel()
 		_ = peer.Upload(ctx, s.Peers, keeper, NotesPath, upload, new(pb.PassNotesResponse)) // any two keepers are enough
 	}()
@@ -159,10 +160,13 @@ func (s *Service) uploadTo(keeper uint64, sealAt int64, untilSeal time.Duration)
 }
 
 func (u *noteUpload) Read(p []byte) (int, error) {
+	if len(u.unread) == 0 && len(u.batches) > 0 {
+		u.unread = <-u.batches // even if the span has ended
+	}
 	if len(u.unread) == 0 {
 		select {
 		case u.unread = <-u.batches:
-		case <-u.sealed:
+		case <-u.ended:
 			return 0, io.EOF
 		}
 	}
