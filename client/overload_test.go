@@ -101,13 +101,20 @@ func dialsOfAPostAtStarvedRelays(t *testing.T, silence time.Duration) int32 {
 	return total(relays, dialsOf) - before
 }
 
-// Relays at ten times their capacity are silent for so long that a host takes them for dead, and a dial costs one as much as 15 calls.
-func TestKnownIssueAHeavyOverloadOfRelaysFeedsItself(t *testing.T) {
+// Relays at ten times their capacity are silent for many seconds, and a dial costs one as much as 15 calls.
+func TestAPostWithTimeLeftAddsNoDialToAHeavyOverload(t *testing.T) {
 	virtual(t, func(t *testing.T) {
-		if dials := dialsOfAPostAtStarvedRelays(t, 6*time.Second); dials > 0 {
-			t.Errorf("with relays that are silent for 6 s, a post made %d dials", dials)
+		for _, silence := range []time.Duration{6 * time.Second, 20 * time.Second} {
+			if dials := dialsOfAPostAtStarvedRelays(t, silence); dials > 0 {
+				t.Errorf("with relays that are silent for %v, a post made %d dials", silence, dials)
+			}
 		}
-		dials := dialsOfAPostAtStarvedRelays(t, 20*time.Second)
-		knownbug.Want(t, dials == 0, "with relays that are silent for 20 s, a post made %d dials", dials)
+	})
+}
+
+func TestKnownIssueRelaysThatAreSilentForHalfAMinuteAreDialledInTurn(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		dials := dialsOfAPostAtStarvedRelays(t, 28*time.Second)
+		knownbug.Want(t, dials == 0, "with relays that are silent for 28 s, a post made %d dials", dials)
 	})
 }

@@ -86,8 +86,12 @@ type callSearch struct {
 // watch starts a search if nothing comes from the home of a call that is late.
 func (s *callSearch) watch(r *run) {
 	if s.silence == nil && !r.call.Sole {
-		c, home, due := r.client.cluster, r.client.route.current(), time.Now().Add(DefaultPatience)
-		s.silence = time.AfterFunc(DefaultPatience, func() { c.judgeSilence(home, due) })
+		wait := DefaultPatience
+		if r.call.Streamed {
+			wait = max(wait, r.call.PathsAlone()) // a search dials too
+		}
+		c, home, due := r.client.cluster, r.client.route.current(), time.Now().Add(wait)
+		s.silence = time.AfterFunc(wait, func() { c.judgeSilence(home, due) })
 	}
 }
 

@@ -268,7 +268,7 @@ func (c *Call[S]) enter() (Step[S], bool) {
 func (c *Call[S]) mayDial() bool {
 	for _, t := range c.tries {
 		isOnAPath := (t.Connected || t.Accepted) && !t.FaultAt.After(t.beganAt)
-		leaveAt := c.beganAt.Add(c.Wait + c.pathsAlone())
+		leaveAt := c.beganAt.Add(c.Wait + c.PathsAlone())
 		if t.HeardAt.After(t.dueAt) {
 			leaveAt = latest(leaveAt, earliest(t.HeardAt.Add(c.longestAlone()), c.overdueAt(t)))
 		}

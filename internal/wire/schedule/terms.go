@@ -86,9 +86,9 @@ func (t *Terms) crowdQueue() time.Duration {
 	return min(time.Duration(t.Hosts)*queueAHost, t.Queue)
 }
 
-// pathsAlone returns for how long a late call keeps to the connections that its client has, or is making. Their streams
+// PathsAlone returns for how long a late call keeps to the connections that its client has, or is making. Their streams
 // would tell if all had failed, so as a rule they are busy with a crowd, whose handshakes would make that worse.
-func (t *Terms) pathsAlone() time.Duration {
+func (t *Terms) PathsAlone() time.Duration {
 	if t.New { // it may be one of any number that start together
 		return t.longestAlone()
 	}
@@ -98,7 +98,7 @@ func (t *Terms) pathsAlone() time.Duration {
 // longestAlone bounds that. A path that has shown life since it was asked gets as long after each sign.
 func (t *Terms) longestAlone() time.Duration {
 	if t.Left > 0 {
-		return min(Limit/2, t.Left/leftParts)
+		return min(Limit, t.Left/leftParts)
 	}
 	return Limit / 2
 }
