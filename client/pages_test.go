@@ -7,7 +7,6 @@ import (
 	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/owner"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -111,7 +110,7 @@ func TestAPageSearchesOnlySomeOfManyAccounts(t *testing.T) {
 }
 
 // The orders stand for those that pass while a page crosses a slow link.
-func TestKnownIssueBulkOrdersRestartASlowList(t *testing.T) {
+func TestBulkOrdersDoNotRestartASlowList(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{Newcomers: 1000})
@@ -129,5 +128,7 @@ func TestKnownIssueBulkOrdersRestartASlowList(t *testing.T) {
 		}
 	}).GetAccounts()[0]
 	later := listed.GetBalance() - before.GetBalance()
-	knownbug.Want(t, later == 0, "the list began again, and so shows %d credits that followed its first page", later)
+	if later != 0 {
+		t.Errorf("the list began again, and so shows %d credits that followed its first page", later)
+	}
 }

@@ -34,6 +34,9 @@ func (v *View) PaymentsKey() []byte { return v.bankView().PaymentsKey() }
 // Booked is [bank.View.Booked].
 func (v *View) Booked() iter.Seq[[]*pb.Line] { return v.bankView().Booked() }
 
+// NoteListed is [bank.View.NoteListed].
+func (v *View) NoteListed(more bool) { v.bankView().NoteListed(more) }
+
 // Overtaken is [bank.View.Overtaken].
 func (v *View) Overtaken() bool { return v.bankView().Overtaken() }
 

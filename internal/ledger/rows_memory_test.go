@@ -72,6 +72,34 @@ func TestAListIsExactUntilItSaysThatItIsOvertaken(t *testing.T) {
 	}
 }
 
+func TestTheListsThatWereReadLastStayExactUntilTheyEnd(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	n := netOfAThousand(t)
+	list := func(v *ledger.View) []*pb.Account { return slices.Collect(v.AllAccounts(bank.Range{})) }
+	var views []*ledger.View
+	var firsts [][]*pb.Account
+	for range 3 {
+		views, firsts = append(views, n.Open()), append(firsts, list(n.Open()))
+		n.Open().NoteListed(true)
+		creditAndLeaseAll(t, n, 2)
+	}
+	wantKept := func(kept ...bool) {
+		t.Helper()
+		creditAndLeaseAll(t, n, 55)
+		for i, view := range views {
+			isExact := slices.EqualFunc(firsts[i], list(view), func(a, b *pb.Account) bool { return proto.Equal(a, b) })
+			if view.Overtaken() == kept[i] || isExact != kept[i] {
+				t.Errorf("list %d is overtaken: %v, and exact: %v", i, view.Overtaken(), isExact)
+			}
+		}
+	}
+	wantKept(false, true, true)
+	views[1].NoteListed(false)
+	views[0].NoteListed(true) // too late
+	wantKept(false, false, true)
+}
+
 func TestGrantedKeysTogetherCannotFillOneEpoch(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()

@@ -106,6 +106,9 @@ func (s *Service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 	if view.Overtaken() {
 		return nil, pb.Refuse(pb.Reason_REASON_TOO_LATE, "too many accounts have changed since the first page of this list; ask for that page again")
 	}
+	if next != nil || r.GetPageToken() != "" {
+		view.NoteListed(next != nil)
+	}
 	if next != nil {
 		at.from = protocol.Key(next)
 		answer.NextPageToken = at.String()

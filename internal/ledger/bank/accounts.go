@@ -22,9 +22,10 @@ type accounts struct {
 	// opened are the accounts that the last checkpoint lacks. Readers keep the first of them in openedSorted, in order of key.
 	opened       growing[*Account]
 	openedSorted atomic.Pointer[[]*Account]
-	// listableFrom is the oldest entry at which accounts can be listed. It next rises to listableNext.
-	listableFrom atomic.Uint64
+	// listable has the entries at which accounts can be listed, or is nil for all. Its oldest next rises to listableNext.
+	listable     atomic.Pointer[listable]
 	listableNext uint64
+	openLists    openLists
 	// remembered counts the earlier states of accounts that have been kept since it last rose.
 	remembered int
 	// booked and orders are the epoch's lines and orders, oldest first. The settlement's lines are not among them.

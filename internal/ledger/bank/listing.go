@@ -32,17 +32,20 @@ func (w *Writer) remember(a *Account) {
 	}
 }
 
-// A list can be finished until accounts have changed at least so often since it began. At most twice as many states are kept.
+// A list can be finished until accounts have changed at least so often since it began. At most twice as many states are kept,
+// and one of each account for each open list.
 const listedChanges, listedChangesAnAccount = 25_000, 2
 
 // forgetEarlier drops what was remembered before its last call, given the last entry that was applied whole.
+// It keeps what open lists need.
 func (b *accounts) forgetEarlier(applied uint64) {
-	until := b.listableNext
-	b.listableFrom.Store(until) // first, so that a reader who misses a state learns of it
+	was := b.listable.Load()
+	now := &listable{from: b.listableNext, older: slices.DeleteFunc(b.openLists.entries(), was.lacks)}
+	b.listable.Store(now) // first, so that a reader who misses a state learns of it
 	b.listableNext, b.remembered = applied, 0
 	for _, a := range b.all {
-		if kept := a.earlierAfter(until); len(kept) > 0 {
-			a.earlier.Store(new(slices.Clone(kept)))
+		if kept := now.needed(loaded(a.earlier.Load())); len(kept) > 0 {
+			a.earlier.Store(new(kept))
 		} else {
 			a.earlier.Store(nil)
 		}
@@ -68,7 +71,7 @@ func (b *accounts) openedByKey() []*Account {
 
 // Overtaken reports whether so many accounts have changed since the View's entry that its lists may show later orders.
 // Ask after reading one.
-func (v *View) Overtaken() bool { return v.Index < v.listableFrom.Load() }
+func (v *View) Overtaken() bool { return v.listable.Load().lacks(v.Index) }
 
 // listed returns an account without the orders after the View's entry. A stake may be of a later claim, unless the View is exact.
 func (v *View) listed(a *Account) *pb.Account {
