@@ -38,6 +38,8 @@ type need struct {
 	isPost bool
 	// held is how long a keeper may hold the request.
 	held time.Duration
+	// awaitsNews is set if the question is repeated until there is something to tell. Its time then says nothing of the keepers' distance.
+	awaitsNews bool
 	// twoAtOnce has the second keeper asked beside the first, which saves a round trip.
 	twoAtOnce bool
 	// witnessed is set if the question can have the keeper that it is put to fetch a second one's signed answer.

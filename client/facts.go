@@ -43,7 +43,7 @@ func (c *Client) Facts(ctx context.Context, cursor uint64) iter.Seq2[*pb.Fact, e
 				madeTo.Store(max(madeTo.Load(), from+uint64(len(facts))))
 				return &pb.StreamFactsResponse{Facts: facts}, err
 			}
-			next, err := confirmUnless(ctx, c, ask, need{held: envelope.FactsWait, twoAtOnce: true}, waiver[*pb.StreamFactsResponse]{alone: alone})
+			next, err := confirmUnless(ctx, c, ask, need{held: envelope.FactsWait, awaitsNews: true, twoAtOnce: true}, waiver[*pb.StreamFactsResponse]{alone: alone})
 			if Retryable(err) && c.only == 0 {
 				err = Pause(ctx, longestRound, err)
 			}

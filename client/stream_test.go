@@ -148,6 +148,38 @@ func TestOneKeeperSlowsNoStreamOfFacts(t *testing.T) {
 	})
 }
 
+func TestAKeeperThatFallsSilentAfterALongQuietHoldsNoFactBack(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		const quiet = time.Minute + time.Second
+		c, silent, sound := liarFirst(t)
+		made := time.Now().Add(quiet)
+		serve := func(madeAt time.Time) func(context.Context, *pb.StreamFactsRequest, func(*pb.StreamFactsResponse) error) error {
+			return func(ctx context.Context, _ *pb.StreamFactsRequest, send func(*pb.StreamFactsResponse) error) error {
+				if err := send(new(pb.StreamFactsResponse)); err != nil {
+					return err
+				}
+				select {
+				case <-time.After(time.Until(madeAt)):
+					return send(&pb.StreamFactsResponse{Facts: []*pb.Fact{{}}})
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+		}
+		silent.serveFacts = serve(made.Add(time.Hour))
+		for _, m := range sound {
+			m.serveFacts = serve(made)
+		}
+		for fact, err := range c.Facts(t.Context(), 0) {
+			must[*pb.Fact](t)(fact, err)
+			break
+		}
+		if late := time.Since(made); late > 2*secondWait {
+			t.Errorf("a fact that four keepers have comes %v late, in virtual time", late)
+		}
+	})
+}
+
 func TestAKeeperThatGivesFactsOneByOneSlowsNoReader(t *testing.T) {
 	testmode.Full(t)
 	virtual(t, func(t *testing.T) {

@@ -291,7 +291,9 @@ func (t *tally[T]) note(o opinion[T]) {
 		t.turns++
 	}
 	if t.timer == nil && o.way != nil && o.counts() {
-		t.slack += max(o.took-t.held, 0)
+		if !t.awaitsNews {
+			t.slack += max(o.took-t.held, 0)
+		}
 		t.timer = t.endOfTurns()
 	}
 	if o.way == t.client && !o.counts() {
