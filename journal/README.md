@@ -154,6 +154,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [Witnessed standings](witnessed-standings.md) | The one keeper that serves a host fetches a second one's signature. |
 | [Slow is not dead](slow-is-not-dead.md) | Why a crowd dialled too often, how a host now keeps to slow paths, and where overload still feeds itself. |
 | [A crowd sends its notes in turn](notes-in-turn.md) | A note is timed by a reading of the clocks and a random turn. 24,000 hosts lose under 0.1%, and 100,000 do not. |
+| [Interim notes](interim-notes.md) | Notes at halving margins bound what a stall across the seal costs. |
 | [A crowd at the servers](a-crowd-at-the-servers.md) | One loop pushes bulletins, notes get no answer, idle relays probe seldom, what 24,000 hosts then cost, and where their last pay goes. |
 | [The operator states each server's site](stated-sites.md) | Sites travel with the list of relays, under a second signature. |
 | [Short pages of facts](short-pages-of-facts.md) | A keeper that is a moment behind fills its page, and no longer costs a reader a second. |
@@ -162,6 +163,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [Reading without a lock](ledger-views.md) | Readers get a view over set-only bits, and never hold up the log. |
 | [One memory limit](one-memory-limit.md) | A call counts until its stream closes, and known keys bring room to their connection. |
 | [Idle cores](idle-cores.md) | New connections may use cores that nothing else wants, by the scheduler's own queue. |
+| [Constants that 200,000 hosts cross](constants-of-admission.md) | Those of relays, admission and the client's schedule. |
 | [The keeper sets the pace](pacing.md) | One queue, whose window follows what finishes: 93% of capacity at four times the load, against 55%. |
 | [Relays](relays.md) | One signed tree for each batch of answers, sealed openings, and briefs that cannot be withheld. |
 | [The timing rules in full](tuning.md) | What a call is charged, when a keeper lags, and when a client or relay moves. |

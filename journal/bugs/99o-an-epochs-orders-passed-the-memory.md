@@ -27,7 +27,7 @@ We had thought that a row took 700 bytes. It took 513 for a debit, 571 for a lea
 | A keeper refuses orders when it is short of memory | Another, or a faulty one, logs them all the same. |
 | Lines on disk | Every reader of the open epoch would change, and the settlement would still need a bound. |
 
-**Cost.** The operator can no longer give over 800,000 rows, and 16 for each account, in one epoch. Two stolen keys with large quotas can stop the other granted keys' transfers until the epoch ends, and so can the operator's own orders. A model tester's list of 10,000 accounts, over a link with 0.8 s of delay, took 102 s under bulk credits, where version 5 takes 20. That is open (`TestKnownIssueBulkOrdersRestartASlowList`).
+**Cost.** The operator can no longer give over 800,000 rows, and 16 for each account, in one epoch. Two stolen keys with large quotas can stop the other granted keys' transfers until the epoch ends, and so can the operator's own orders. A model tester's list of 10,000 accounts, over a link with 0.8 s of delay, took 102 s under bulk credits, where version 5 takes 20. That was [mended later](145c-bulk-orders-restarted-a-list.md).
 
 **Tests.** `TestARowOfAnOrderKeepsLittleMemory`, `TestAListIsExactUntilItSaysThatItIsOvertaken` and `TestGrantedKeysTogetherCannotFillOneEpoch` fail without the fix. `TestBothVerifiersBoundTheRowsOfAnEpochAlike` meets each bound exactly.
 
