@@ -120,7 +120,7 @@ func (s *bulletinStream) receive(request *pb.StreamBulletinsRequest) error {
 			s.misled.Store(true)
 			return err
 		}
-		age := s.subscription.offer(s, message.GetBulletin(), news)
+		age := s.subscription.offer(s, message, news)
 		if age > s.staleLimit() {
 			s.due.Reset(0)
 			return nil
@@ -144,24 +144,8 @@ func (s *bulletinStream) takeEarly(signed *pb.News, encoded []byte) {
 		return
 	}
 	s.earlyAfter = revision
-	s.subscription.offerEarly(early)
-}
-
-func (s *subscription) offerEarly(early *pb.News) {
-	defer s.onChange.Fire()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.early = early
-}
-
-// earlyBeside hands over the early news, once, to a caller that has the newest bulletin. Beside an older one they would seem false.
-func (s *subscription) earlyBeside(b Bulletin) (early *pb.News) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if b.Index == s.newest.Index {
-		early, s.early = s.early, nil
-	}
-	return early
+	s.subscription.early.Store(early)
+	s.subscription.onChange.Fire()
 }
 
 // check returns a message's news, if two keepers have signed them.

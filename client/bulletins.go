@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -97,6 +99,8 @@ type subscription struct {
 	setbacks atomic.Int64
 	// corrections counts the readings that have moved the clock.
 	corrections atomic.Int64
+	// early is one keeper's news of a challenge, until the host takes them.
+	early atomic.Pointer[pb.News]
 
 	mu     sync.Mutex
 	newest Bulletin
@@ -105,19 +109,21 @@ type subscription struct {
 	renewAt time.Time
 	// beforeSeal reads it once more in a work phase.
 	beforeSeal *time.Timer
-	// early is one keeper's news of a challenge that newest lacks, until the host takes them.
-	early *pb.News
 	// alive has each stream that has brought a current bulletin, and has not ended.
 	alive map[*bulletinStream]progress
 	// pauses follow the streams that fail.
 	pauses retry.Pauses
 }
 
-// progress is how far a stream has come. It is late from when a current bulletin is due until one comes.
+// progress is how far a stream has come. It is late from when a current bulletin is due, or its server says that it is stalled, until one comes.
 type progress struct {
 	revision uint64
-	isLate   bool
+	lateAt   time.Time
 }
+
+func (p progress) isOnTime() bool { return p.lateAt.IsZero() }
+
+func (p progress) late() progress { return progress{p.revision, cmp.Or(p.lateAt, time.Now())} }
 
 func (c *Client) subscribe() *subscription {
 	return &subscription{client: c, alive: map[*bulletinStream]progress{}, pauses: retry.Doubling(firstStreamPause, bulletinBeat)}
@@ -233,11 +239,12 @@ func (s *subscription) keepStream(ctx context.Context, e *endpoint) {
 		if wasAlive && time.Since(openedAt) > bulletinBeat {
 			s.pauses.Reset()
 		}
-		isAnotherOnTime := slices.ContainsFunc(slices.Collect(maps.Values(s.alive)), func(p progress) bool { return !p.isLate })
+		isAnotherOnTime := slices.ContainsFunc(slices.Collect(maps.Values(s.alive)), progress.isOnTime)
 		isToBlame, pause := isAnotherOnTime || !wasAlive && !isServersRefusal(err), s.pauses.NextBackOff()
 		s.mu.Unlock()
 		isToBlame = isToBlame && refusalOf(err).GetReason() != pb.Reason_REASON_OVERLOADED
-		s.noteSetback()
+		s.setbacks.Add(1)
+		s.onChange.Fire()
 		if wake.Sleep(ctx, retry.Jitter(pause), served) && isToBlame && !s.idle.Load() {
 			s.client.route.fault(e)
 			// One that is only down gets its hosts back later.
@@ -249,43 +256,54 @@ func (s *subscription) keepStream(ctx context.Context, e *endpoint) {
 	}
 }
 
-// noteSetback wakes those that wait for the first streams, so that they poll meanwhile.
-func (s *subscription) noteSetback() {
-	s.setbacks.Add(1)
-	s.onChange.Fire()
-}
-
 // noteLate reports whether a stream whose bulletin is late has had a current one before.
 func (s *subscription) noteLate(stream *bulletinStream) (hadOpened bool) {
+	defer s.onChange.Fire()
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	was, hadOpened := s.alive[stream]
 	if hadOpened {
-		s.alive[stream] = progress{revision: was.revision, isLate: true}
-	}
-	s.mu.Unlock()
-	if !hadOpened {
-		s.noteSetback()
+		s.alive[stream] = was.late()
+	} else {
+		s.setbacks.Add(1)
 	}
 	return hadOpened
+}
+
+// lateFor returns for how long all streams that are alive have been late, if they are.
+func (s *subscription) lateFor() (least time.Duration, allLate bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	least = math.MaxInt64
+	for _, p := range s.alive {
+		if p.isOnTime() {
+			return 0, false
+		}
+		least = min(least, time.Since(p.lateAt))
+	}
+	return least, len(s.alive) > 0
 }
 
 func isServersRefusal(err error) bool { return isRefusal(err) || connect.IsWireError(err) }
 
 // offer keeps a stream's bulletin, unless it is outdated, and returns its age. A stream's first must be current. After that, late news are better than none.
-func (s *subscription) offer(from *bulletinStream, b *pb.Bulletin, signed agree.Confirmed[*pb.News]) (age time.Duration) {
+func (s *subscription) offer(from *bulletinStream, message *pb.StreamBulletinsResponse, signed agree.Confirmed[*pb.News]) (age time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	news := signed.Answer()
+	b, news := message.GetBulletin(), signed.Answer()
 	now, e := s.clock.now(), news.GetEpoch()
 	age = time.Duration(now-b.GetStamp()) * time.Millisecond
-	_, hadOpened := s.alive[from]
+	was, hadOpened := s.alive[from]
 	isStale := age > from.staleLimit()
 	// A sound server can be a revision behind the keepers for a moment, and then sends the next at once.
 	if e.GetRevision() < s.clock.Revision || isStale && !hadOpened {
 		return age
 	}
 	defer s.onChange.Fire()
-	s.alive[from] = progress{revision: e.GetRevision(), isLate: isStale}
+	s.alive[from] = progress{revision: e.GetRevision()}
+	if isStale || message.GetStalled() {
+		s.alive[from] = progress{e.GetRevision(), was.lateAt}.late()
+	}
 	if b.GetIndex() <= s.newest.Index {
 		return age
 	}

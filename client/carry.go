@@ -38,11 +38,14 @@ func (t *tally[T]) askThroughCarrier(ctx context.Context, keepers []*pb.Keeper) 
 // askForWitnesses has each keeper that has spoken fetch another's answer. That one need only follow the log, and need not serve.
 func (t *tally[T]) askForWitnesses(ctx context.Context, keepers []*pb.Keeper) {
 	for _, k := range keepers {
-		if t.witnessed && t.hasSpoken(k) && !t.fetching[k.GetId()] {
+		if t.witnessed && t.wantsWitness && t.hasSpoken(k) && !t.fetching[k.GetId()] {
 			t.fetching[k.GetId()] = true
 			fetcher := t.client.Via(k.GetId())
 			fetcher.fetchesWitness = true
 			t.keepAsking(ctx, func() *Client { return fetcher })
+			if t.named == nil { // its own answer must be of the same moment
+				t.keepAsking(ctx, func() *Client { return t.client.Via(k.GetId()) })
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,9 +43,9 @@ type download struct {
 	// size is that of the whole, and sources are the endpoints that have sent a part, the latest last.
 	size    int
 	sources []*endpoint
-	// spent is the time that parts have taken since the last of the challenges, and slowest the most that one took.
-	spent, slowest        time.Duration
-	challenges, nextRival int
+	// spent is the time that parts have taken, and slowest the most that one took. A rival is tried once spent reaches rivalAfter.
+	spent, slowest, rivalAfter time.Duration
+	nextRival                  int
 }
 
 func (d *download) complete() bool { return d.size > 0 && len(d.arrived) >= d.size }
@@ -103,11 +104,9 @@ func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
 	}
 	for range 2 * len(c.cluster.members.Load().endpoints) {
 		for !d.complete() {
-			start := time.Now()
-			if err := c.fetchPart(ctx, kind, d); err != nil {
+			if err := c.fetchMore(ctx, kind, d); err != nil {
 				return nil, err
 			}
-			c.challengeIfSlow(ctx, kind, d, time.Since(start))
 		}
 		if puzzle.ModuleKind(d.arrived) == kind {
 			return slices.Clone(d.arrived), nil
@@ -121,30 +120,63 @@ func (c *Client) Module(ctx context.Context, kind string) ([]byte, error) {
 	return nil, errOtherModule
 }
 
-// challengeIfSlow tries another server once a download has taken the client's patience, and then twice as long for each try.
-// One could otherwise claim the largest size, and take nearly all the time allowed over each part.
-func (c *Client) challengeIfSlow(ctx context.Context, kind string, d *download, took time.Duration) {
-	d.spent, d.slowest = d.spent+took, max(d.slowest, took)
-	source := d.sources[len(d.sources)-1]
-	if _, chosen := c.sole(); chosen || d.complete() || d.spent < c.cluster.slowdown()*c.signed.patience()<<d.challenges {
-		return
+// part is one of a module, as it has arrived.
+type part struct {
+	*pb.GetModuleResponse
+	source *endpoint
+}
+
+// fetchMore adds a module's next part, or takes the whole from a rival that is much quicker. One is tried beside a download that has
+// taken some seconds, and then at growing gaps. A server could otherwise withhold a part, or claim the largest size and be slow over each.
+func (c *Client) fetchMore(ctx context.Context, kind string, d *download) error {
+	fetching, stop := context.WithCancel(ctx)
+	defer stop()
+	var got part
+	var err error
+	var took time.Duration
+	r, start, fetched := d.nextPart(kind), time.Now(), make(chan struct{})
+	go func() {
+		defer close(fetched)
+		got, err = c.fetchPart(fetching, r)
+		took = time.Since(start)
+	}()
+	d.rivalAfter = cmp.Or(d.rivalAfter, c.cluster.slowdown()*schedule.LongestQuiet+c.crowdSlack())
+	for {
+		select {
+		case <-fetched:
+			if err == nil {
+				d.add(got.GetModuleResponse, got.source)
+				d.spent, d.slowest = d.spent+took, max(d.slowest, took)
+			}
+			return err
+		case <-time.After(d.rivalAfter - d.spent - time.Since(start)):
+		}
+		d.rivalAfter *= schedule.SlowFactor
+		if c.takeFromRival(ctx, kind, d, max(d.slowest, time.Since(start))/schedule.SlowFactor) {
+			return nil
+		}
 	}
-	rivals := slices.DeleteFunc(c.choices(true), func(e *endpoint) bool { return e == source })
+}
+
+// takeFromRival reports whether another server than the home has given the whole module, each part within a limit. The client then moves there.
+func (c *Client) takeFromRival(ctx context.Context, kind string, d *download, limit time.Duration) bool {
+	servers := c.choices(true)
+	home, rivals := servers[0], servers[1:]
 	for range rivals {
 		rival := rivals[d.nextRival%len(rivals)]
 		d.nextRival++
-		whole, err := c.fetchQuickly(ctx, rival, kind, d.slowest/schedule.SlowFactor)
+		whole, err := c.fetchQuickly(ctx, rival, kind, limit)
 		if err == nil {
 			d.arrived, d.size = whole, len(whole)
-			c.route.move(source, rival)
-			c.route.demote(source)
+			c.route.move(home, rival)
+			c.route.demote(home)
 		}
 		// A rival that is down holds up no other.
 		if !errors.Is(err, errDown) {
-			break
+			return err == nil
 		}
 	}
-	d.spent, d.slowest, d.challenges = 0, 0, d.challenges+1
+	return false
 }
 
 // fetchQuickly returns a whole module from one server, if each part takes less than a limit. It starts from
@@ -171,24 +203,14 @@ func (c *Client) fetchQuickly(ctx context.Context, e *endpoint, kind string, lim
 	return d.arrived, nil
 }
 
-// fetchPart adds a module's next part.
-func (c *Client) fetchPart(ctx context.Context, kind string, d *download) error {
-	r := d.nextPart(kind)
-	type part struct {
-		*pb.GetModuleResponse
-		source *endpoint
-	}
-	got, err := confirmUnless(ctx, c, func(ctx context.Context, c *Client) (got part, err error) {
+func (c *Client) fetchPart(ctx context.Context, r *pb.GetModuleRequest) (part, error) {
+	return confirmUnless(ctx, c, func(ctx context.Context, c *Client) (got part, err error) {
 		got.GetModuleResponse, err = callOne(ctx, c, r, 0, func(ctx context.Context, e *endpoint) (*pb.GetModuleResponse, error) {
 			got.source = e
 			return getPart(ctx, e, r)
 		})
 		return got, err
 	}, need{}, anyAnswer[part]())
-	if err == nil {
-		d.add(got.GetModuleResponse, got.source)
-	}
-	return err
 }
 
 func getPart(ctx context.Context, e *endpoint, r *pb.GetModuleRequest) (answer *pb.GetModuleResponse, err error) {

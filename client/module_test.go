@@ -149,6 +149,19 @@ func TestARelayCannotStretchAModuleBesideAPromptOne(t *testing.T) {
 	}
 }
 
+func TestARelayThatWithholdsAModuleCostsSeconds(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startRelays(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		preferred[0].serveModule = servesSlowly(largestModule(), 10*time.Minute)
+		start := time.Now()
+		wantLargestModule(t, c)
+		if took := time.Since(start); took > 3*time.Second {
+			t.Errorf("it took %v of virtual time", took)
+		}
+	})
+}
+
 func TestASlowHonestRelayIsNotHeldUpByOthers(t *testing.T) {
 	testmode.Full(t)
 	const each, whole = 18 * time.Second, 18 * time.Second * puzzle.MaxModuleSize / modulePart

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -19,14 +20,16 @@ type HostSession struct {
 	// known is the last answer to Watch that two keepers have given.
 	known   atomic.Pointer[pb.WatchResponse]
 	knownAt atomic.Pointer[time.Time]
-	// unconfirmed is set while the host has had one keeper's word of a later challenge.
-	unconfirmed  atomic.Bool
+	// toldAfter is the last revision after which a poll has passed on one keeper's word of a challenge.
+	toldAfter atomic.Uint64
+	// place is where in its crowd the host asks for overdue news, from a half to 1.
+	place        float64
 	claimWasSlow atomic.Bool
 }
 
 // ForHost returns a session for the host that signs with a key. Its streams end with life.
 func (c *Client) ForHost(life context.Context, host protocol.Signer) *HostSession {
-	s := &HostSession{Client: c, life: life, host: host.Public(), news: c.subscribe()}
+	s := &HostSession{Client: c, life: life, host: host.Public(), news: c.subscribe(), place: (1 + rand.Float64()) / 2}
 	if len(host.For) == 0 {
 		s.news.host = &host
 	}

@@ -10,15 +10,23 @@ import (
 	"kestrelgrid.example/assay/internal/support/shallow"
 	"kestrelgrid.example/assay/internal/support/wake"
 	"kestrelgrid.example/assay/internal/wire/agree"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// catchUpWait is how long a keeper may take to reach a revision that two others have signed, and a stream to bring one.
-const catchUpWait = 2 * time.Second
+// docs/bulletins.md states these values.
+const (
+	// catchUpWait is how long a keeper may take to reach a revision that two others have signed, and a stream to bring one.
+	catchUpWait = 2 * time.Second
+	// News are overdue this long after their time, and a host's share of its crowd's slack.
+	overdueAfter = time.Second
+	// firstWait is how long servers first hold a question for news that should be there. One that is frozen shows only after that.
+	firstWait = 250 * time.Millisecond
+)
 
-// Watch answers a request that names no host from the bulletins, and sends nothing. Without them it polls, and the answer then
-// has the host's standing. An answer of revision 0 has one server's word of a new challenge: check that, work on it, and ask again.
+// Watch answers a request that names no host from the bulletins, and sends nothing. While it cannot rely on them it polls, and the answer then
+// has the host's standing. An answer of revision 0 has one server's word of a new challenge: check that, work on it, and ask again as before.
 func (s *HostSession) Watch(ctx context.Context, r *pb.WatchRequest) (answer *pb.WatchResponse, err error) {
 	if len(r.GetHost()) > 0 {
 		answer, err = s.look(ctx, r)
@@ -28,70 +36,109 @@ func (s *HostSession) Watch(ctx context.Context, r *pb.WatchRequest) (answer *pb
 	return proto.CloneOf(answer), err
 }
 
-// await polls only while no stream is alive.
+// await listens to the streams, and polls too while their silence shows nothing.
 func (s *HostSession) await(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	end := time.Now().Add(heldFor(r.GetWaitMs()))
-	var early *pb.News
-	corrections := s.news.corrections.Load()
+	end, corrections := time.Now().Add(heldFor(r.GetWaitMs())), s.news.corrections.Load()
 	isNews := func(b Bulletin) bool {
-		early = s.news.earlyBeside(b)
-		if !beginsWork(b.News.GetEpoch(), early.GetEpoch()) {
-			early = nil
-		}
-		return early != nil || b.News.GetEpoch().GetRevision() > r.GetAfterRevision() || s.news.corrections.Load() != corrections
+		e := b.News.GetEpoch()
+		differs := e.GetRevision() > r.GetAfterRevision() || beginsWork(e, s.news.early.Load().GetEpoch()) || s.news.corrections.Load() != corrections
+		return differs && !s.isBehind(b)
 	}
-	if s.unconfirmed.Load() {
-		isNews = func(b Bulletin) bool { return b.News.GetEpoch().GetPhase() == pb.Phase_PHASE_WORK }
-		// A host that has verified the challenge asks after revision 0. Any other answer would end its work.
-		if r.GetAfterRevision() != 0 {
-			end = time.Now().Add(catchUpWait)
+	for ctx.Err() == nil {
+		changed := s.news.onChange.Wait()
+		b, alive := s.news.latest()
+		switch trusted, left := s.silenceLeft(b, alive), time.Until(end); {
+		case alive && (isNews(b) || trusted > 0 && left <= 0):
+			return s.withEarlyNews(b), nil
+		case trusted > 0 && left > 0:
+			wake.Sleep(ctx, min(trusted, left), changed)
+			continue
 		}
-	}
-	if b, alive := s.news.await(ctx, time.Until(end), isNews); alive {
-		s.unconfirmed.Store(early != nil)
-		if early != nil {
-			return withChallenge(s.asWatched(b), early.GetEpoch().GetChallenge(), early.GetCheckpointHash()), ctx.Err()
-		}
-		return s.asWatched(b), ctx.Err()
-	}
-	polling, stop := context.WithCancel(ctx)
-	defer stop()
-	go func() {
-		s.news.awaitLife(polling)
+		polling, stop := context.WithCancel(ctx)
+		go func() {
+			defer stop()
+			s.news.awaitLife(polling, func(b Bulletin) bool { return isNews(b) || s.silenceLeft(b, true) > 0 })
+		}()
+		answer, err := s.poll(polling, r, end)
+		isOvertaken := err != nil && polling.Err() != nil
 		stop()
-	}()
-	rest := proto.CloneOf(r)
-	rest.WaitMs = max(time.Until(end).Milliseconds(), 0)
-	answer, err := s.poll(polling, rest)
-	if err != nil && polling.Err() != nil && ctx.Err() == nil {
-		return s.await(ctx, rest)
+		if !isOvertaken {
+			return answer, err
+		}
 	}
-	return answer, err
+	return nil, ctx.Err()
+}
+
+// silenceLeft returns for how much longer silent streams mean that there are no news.
+func (s *HostSession) silenceLeft(newest Bulletin, alive bool) time.Duration {
+	if alive && s.isBehind(newest) || !alive && !s.news.isOpening() {
+		return 0
+	}
+	if late, allLate := s.news.lateFor(); allLate {
+		return min(s.spread()-late, s.untilOverdue())
+	}
+	return s.untilOverdue()
+}
+
+// isBehind reports whether two keepers have given a later revision than a bulletin's.
+func (s *HostSession) isBehind(b Bulletin) bool {
+	return b.News.GetEpoch().GetRevision() < s.known.Load().GetEpoch().GetRevision()
+}
+
+// untilOverdue returns the time until the next revision is overdue, or more than any wait if nothing says when that comes.
+func (s *HostSession) untilOverdue() time.Duration {
+	left, isSet := s.signed.untilNews()
+	if !isSet {
+		return schedule.Limit
+	}
+	return left + overdueAfter + s.spread()
+}
+
+// spread returns how long the host leaves to others of its crowd. In an outage all have cause to ask at the same moment.
+func (s *HostSession) spread() time.Duration { return time.Duration(s.place * float64(s.crowdSlack())) }
+
+// withEarlyNews returns a bulletin as an answer, with any challenge that a keeper has told of. It gives each such word once.
+func (s *HostSession) withEarlyNews(b Bulletin) *pb.WatchResponse {
+	early := s.news.early.Load()
+	if !beginsWork(b.News.GetEpoch(), early.GetEpoch()) {
+		return s.asWatched(b)
+	}
+	s.news.early.CompareAndSwap(early, nil)
+	return withChallenge(s.asWatched(b), early.GetEpoch().GetChallenge(), early.GetCheckpointHash())
 }
 
 // poll waits for any keeper's word of news, by both paths, and then has two keepers give them.
-func (s *HostSession) poll(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
-	r.Host = s.host
-	start := time.Now()
-	if !s.unconfirmed.Load() {
-		told, err := confirmUnless(ctx, s.Client, s.watching(r), need{held: heldFor(r.GetWaitMs()), twoAtOnce: true}, anyAnswer[*pb.WatchResponse]())
-		if err != nil {
-			return nil, err
-		}
-		known, waited := s.lastConfirmed(), time.Since(start) >= heldFor(r.GetWaitMs())
-		e := known.GetEpoch()
-		if e.GetRevision() >= r.GetAfterRevision() && beginsWork(e, told.GetEpoch()) {
-			s.unconfirmed.Store(true)
-			return withChallenge(known, told.GetEpoch().GetChallenge(), told.GetCheckpointHash()), nil
-		}
-		// Neither path has had news for the whole wait. Only the last raises need the time anew.
-		if known != nil && waited && told.GetEpoch().GetRevision() == e.GetRevision() && e.GetPhase() != pb.Phase_PHASE_WORK {
-			return known, nil
+// It ends when they are overdue, and from then on each wait is as long as all before.
+func (s *HostSession) poll(ctx context.Context, after *pb.WatchRequest, end time.Time) (*pb.WatchResponse, error) {
+	wait := s.untilOverdue()
+	if wait <= 0 {
+		wait = max(-wait, firstWait, s.crowdSlack())
+	}
+	r := proto.CloneOf(after)
+	r.Host, r.WaitMs = s.host, max(min(wait+time.Millisecond, time.Until(end)), 0).Milliseconds()
+	end = time.Now().Add(heldFor(r.GetWaitMs()))
+	told, err := confirmUnless(ctx, s.Client, s.watching(r), need{held: heldFor(r.GetWaitMs()), twoAtOnce: true}, anyAnswer[*pb.WatchResponse]())
+	if err != nil {
+		return nil, err
+	}
+	known := s.lastConfirmed()
+	e := known.GetEpoch()
+	if e.GetRevision() >= r.GetAfterRevision() && e.GetRevision() != s.toldAfter.Load() && beginsWork(e, told.GetEpoch()) {
+		s.toldAfter.Store(e.GetRevision())
+		return withChallenge(known, told.GetEpoch().GetChallenge(), told.GetCheckpointHash()), nil
+	}
+	// Neither path has had news for the whole wait. Only the last raises need the time anew.
+	if known != nil && !time.Now().Before(end) && told.GetEpoch().GetRevision() == e.GetRevision() && e.GetPhase() != pb.Phase_PHASE_WORK {
+		return known, nil
+	}
+	// The word may have been false, so the waits grow until the poll's is over.
+	for wait = firstWait + s.crowdSlack(); ; wait *= 2 {
+		r.WaitMs = max(min(wait, time.Until(end)), 0).Milliseconds()
+		answer, err := s.lookAtAll(ctx, r)
+		if err != nil || answer.GetEpoch().GetRevision() > r.GetAfterRevision() || r.GetWaitMs() < wait.Milliseconds() {
+			return answer, err
 		}
 	}
-	// If the word was false, the keepers hold the request for the rest of its wait.
-	r.WaitMs = max(r.GetWaitMs()-time.Since(start).Milliseconds(), 0)
-	return s.lookAtAll(ctx, r)
 }
 
 // beginsWork reports whether one server's word brings the challenge that a confirmed epoch awaits. Before rules 5 a host cannot check one.
@@ -122,7 +169,7 @@ func (s *HostSession) lastConfirmed() *pb.WatchResponse {
 func (s *HostSession) look(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
 	newest, alive := s.news.await(ctx, 0, nil)
 	// At the start the streams are opened beside the first look.
-	if !alive && !s.news.isOpening() {
+	if _, allLate := s.news.lateFor(); allLate || alive && s.isBehind(newest) || !alive && !s.news.isOpening() {
 		return s.lookAtAll(ctx, r)
 	}
 	if revision := newest.News.GetEpoch().GetRevision(); r.GetAfterRevision() < revision {
@@ -140,7 +187,6 @@ func (s *HostSession) look(ctx context.Context, r *pb.WatchRequest) (*pb.WatchRe
 		return s.lookAtAll(ctx, r)
 	}
 	s.known.Store(&pb.WatchResponse{Epoch: b.News.GetEpoch(), Standing: agreed.GetStanding()})
-	s.unconfirmed.Store(false)
 	answer := s.asWatched(b)
 	answer.Standing = agreed.GetStanding()
 	return answer, nil
@@ -182,9 +228,9 @@ func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.Wa
 	agreed := confirmed.Answer()
 	s.knownAt.Store(new(time.Now()))
 	s.known.Store(agreed)
-	s.unconfirmed.Store(false)
 	s.news.idle.Store(protocol.RulesOf(agreed.GetEpoch()) < protocol.Version7)
 	s.news.onServed.Fire()
+	s.news.onChange.Fire()
 	return agreed, nil
 }
 
@@ -220,10 +266,10 @@ func (s *subscription) isOpening() bool {
 	return s.setbacks.Load() < min(2, int64(len(s.client.cluster.members.Load().endpoints))) && !s.idle.Load()
 }
 
-// awaitLife returns once a stream is alive.
-func (s *subscription) awaitLife(ctx context.Context) {
+// awaitLife returns once a stream is alive, and the newest bulletin is the wanted one.
+func (s *subscription) awaitLife(ctx context.Context, wanted func(Bulletin) bool) {
 	for changed := s.onChange.Wait(); ctx.Err() == nil; changed = s.onChange.Wait() {
-		if _, alive := s.latest(); alive {
+		if b, alive := s.latest(); alive && wanted(b) {
 			return
 		}
 		wake.Sleep(ctx, clocksLife, changed)

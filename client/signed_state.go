@@ -32,9 +32,10 @@ type signedState struct {
 	recordMs int64
 	readAt   time.Time
 
-	epoch  *pb.Epoch
-	seenAt time.Time
-	seen   wake.Signal
+	epoch *pb.Epoch
+	// revisedAt is when its revision was first seen, and seenAt when last.
+	revisedAt, seenAt time.Time
+	seen              wake.Signal
 	// crowd is how many hosts may call at one moment.
 	crowd uint32
 
@@ -67,6 +68,9 @@ func (s *signedState) noteNews(news agree.Confirmed[*pb.News]) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e.GetRevision() >= s.epoch.GetRevision() || time.Since(s.seenAt) > currentFor {
+		if e.GetRevision() != s.epoch.GetRevision() {
+			s.revisedAt = time.Now()
+		}
 		s.epoch, s.seenAt = e, time.Now()
 		s.crowd = max(hosts, e.GetCounts().GetClaims(), protocol.SealedClaims(e.GetSeal()))
 	}
@@ -131,10 +135,22 @@ func (s *signedState) timeLeft(request proto.Message) time.Duration {
 	if dueMs == 0 {
 		return 0
 	}
-	if left := time.Until(s.readAt.Add(time.Duration(dueMs-s.recordMs) * time.Millisecond)); left > 0 {
+	if left := s.until(dueMs); left > 0 {
 		return left
 	}
 	return overdueLeft
+}
+
+func (s *signedState) until(recordMs int64) time.Duration {
+	return time.Until(s.readAt.Add(time.Duration(recordMs-s.recordMs) * time.Millisecond))
+}
+
+// untilNews returns how long it is until the epoch must have another revision, unless no time is set for that.
+func (s *signedState) untilNews() (_ time.Duration, isSet bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	dueMs, isSet := protocol.NextChange(s.epoch)
+	return max(s.until(dueMs), time.Until(s.revisedAt)), isSet
 }
 
 // awaitCalls waits while keepers have lately signed that an epoch has called no second committee, and reports whether

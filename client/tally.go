@@ -14,6 +14,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/wire/agree"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
@@ -42,8 +43,10 @@ type tally[T proto.Message] struct {
 	turns      int
 	named      map[uint64]bool
 	hasCarrier bool
-	// fetching has the keepers that are asked for a witness.
-	fetching map[uint64]bool
+	// fetching has the keepers that are asked for a witness. They are from witnessDue on, which sets wantsWitness.
+	fetching     map[uint64]bool
+	witnessDue   <-chan time.Time
+	wantsWitness bool
 	// The timer first ends the turns, which sets isLate, and then each wait for all, which sets isOver for a moment. slack is added to both.
 	timer          <-chan time.Time
 	slack          time.Duration
@@ -152,7 +155,7 @@ func (t *tally[T]) askMore(ctx context.Context, news opinion[T], listed []*pb.Ke
 	case t.named != nil:
 		if t.isOver || t.isShort(listed) {
 			t.askThroughCarrier(ctx, listed)
-			t.askForWitnesses(ctx, listed)
+			t.wantsWitness = true
 		}
 	case t.isIdle() && !t.isLate && t.keepers == nil && news.counts() && t.turns < min(mostInTurn, len(listed)):
 		t.askOneBut(ctx, slices.Collect(maps.Keys(t.heard)))
@@ -165,6 +168,7 @@ func (t *tally[T]) askMore(ctx context.Context, news opinion[T], listed []*pb.Ke
 		}
 	}
 	t.askAll(ctx, listed)
+	t.askForWitnesses(ctx, listed)
 }
 
 // await returns the next opinion, or none if something else has happened.
@@ -182,6 +186,8 @@ func (t *tally[T]) await(ctx context.Context, changed <-chan struct{}) (news opi
 		t.noteAlignment(outcome)
 	case <-t.timer:
 		t.isLate, t.isOver, t.timer = true, t.named != nil, time.After(loneWait)
+	case <-t.witnessDue:
+		t.wantsWitness = true
 	case <-changed:
 	case <-ctx.Done():
 	}
@@ -295,6 +301,8 @@ func (t *tally[T]) note(o opinion[T]) {
 			t.slack += max(o.took-t.held, 0)
 		}
 		t.timer = t.endOfTurns()
+		// In a crowd's queue, a witness's answer would be as late as the second keeper's own.
+		t.witnessDue = time.After(secondWait + t.slack + min(schedule.AllDials(t.client.signed.hosts()), schedule.Limit/2))
 	}
 	if o.way == t.client && !o.counts() {
 		t.failure = o.err

@@ -41,3 +41,20 @@ func NonceHash(nonce []byte) []byte { return canon.New("nonce").Bytes(nonce).Sum
 func ClockHash(network, root []byte, r *pb.ClockReading) []byte {
 	return canon.New("clock").Bytes(network).Bytes(root).Uint(r.GetKeeper()).Uint(uint64(r.GetNow())).Uint(r.GetRevision()).Uint(r.GetGeneration()).Sum()
 }
+
+// NextChange returns the record time by which an epoch is to have another revision, which is 0 if that is due at once.
+// No time is set for the challenge of an epoch that is held, or that comes by surprise.
+func NextChange(e *pb.Epoch) (at int64, isSet bool) {
+	switch e.GetPhase() {
+	case pb.Phase_PHASE_WAITING:
+		return NotBefore(e), NotBefore(e) != 0 && !Held(e)
+	case pb.Phase_PHASE_WORK:
+		return e.GetSealAt(), true
+	case pb.Phase_PHASE_VALIDATION:
+		return e.GetDeadline(), true
+	case pb.Phase_PHASE_ESCALATION:
+		return e.GetSecondDeadline(), true
+	default:
+		return 0, e != nil
+	}
+}

@@ -136,6 +136,8 @@ type pipeListener struct {
 	accepted chan net.Conn
 	closed   context.Context
 	close    context.CancelFunc
+	// frozen has its server send nothing more.
+	frozen atomic.Bool
 }
 
 func newPipeListener() *pipeListener {
@@ -147,11 +149,24 @@ func newPipeListener() *pipeListener {
 func (l *pipeListener) dial() (net.Conn, error) {
 	near, far := net.Pipe()
 	select {
-	case l.accepted <- buffered(far):
+	case l.accepted <- mutable{buffered(far), &l.frozen}:
 		return buffered(near), nil
 	case <-l.closed.Done():
 		return nil, net.ErrClosed
 	}
+}
+
+// mutable is a connection that drops its writes while it is muted.
+type mutable struct {
+	net.Conn
+	muted *atomic.Bool
+}
+
+func (m mutable) Write(packet []byte) (int, error) {
+	if m.muted.Load() {
+		return len(packet), nil
+	}
+	return m.Conn.Write(packet)
 }
 
 // buffered returns a connection whose writes do not wait for its reader.

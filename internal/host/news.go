@@ -42,7 +42,7 @@ func (h *Host) follow(ctx context.Context) error {
 	if v.epoch == nil || v.rulesDiffer || v.recalled && v.epoch.GetRevision() != 0 || v.clockJumped && !v.disputed {
 		return h.look(ctx)
 	}
-	request := &pb.WatchRequest{AfterRevision: v.epoch.GetRevision(), WaitMs: longestWaitMs}
+	request := &pb.WatchRequest{AfterRevision: v.revision, WaitMs: longestWaitMs}
 	// No news end a wait for what follows a false revision.
 	if v.disputed {
 		request.WaitMs = shortestWaitMs
@@ -122,7 +122,7 @@ func (h *Host) needsStanding(news *pb.Epoch) bool {
 		return v.epoch.GetSeal() == nil || !protocol.SameAttempt(v.epoch, news)
 	}
 	mayStayOut := v.leaving || v.moving || v.lacksClass || v.standing.GetLeaving() || v.standing.GetBan() != nil
-	return mayStayOut && news.GetRevision() != v.epoch.GetRevision()
+	return mayStayOut && news.GetRevision() != v.revision
 }
 
 // mayRest reports whether news would start the work or the runner of a host that a lease may keep out. No news tell of a lease.

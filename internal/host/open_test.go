@@ -6,8 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
 	"kestrelgrid.example/assay/internal/support/knownbug"
@@ -16,68 +14,6 @@ import (
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
-
-func newsIn(m *pb.StreamBulletinsResponse) *pb.Epoch {
-	news := new(pb.News)
-	_ = proto.Unmarshal(m.GetNews(), news)
-	return news.GetEpoch()
-}
-
-// The streams stay open and bring nothing, as from a removed relay or from keepers that get no second signature. A poll would be answered.
-func TestKnownIssueAHostTakesSilentStreamsForNoNews(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRecord(t, testScore)
-		keepers := newFiveKeepers(r, false)
-		for _, k := range keepers.all {
-			k.lie = altering(func(m *pb.StreamBulletinsResponse) {
-				if e := newsIn(m); e.GetNumber() == 2 && working(e) {
-					r.sleepUntil(e.GetWorkAt() + 10_000)
-				}
-			})
-		}
-		r.start(0, tireless, keepers.install)
-		if score := r.settledScore(); score < tirelessScore*99/100 {
-			t.Fatalf("with sound streams it has a score of %d", score)
-		}
-		score := r.settledScore()
-		knownbug.Want(t, score >= tirelessScore*95/100, "it has a score of %d of %d", score, tirelessScore)
-	})
-}
-
-// staleFor repeats the bulletin from before the challenge for so long, with the challenge as early news.
-func staleFor(length time.Duration) lie {
-	var last *pb.StreamBulletinsResponse
-	return altering(func(m *pb.StreamBulletinsResponse) {
-		switch e := newsIn(m); {
-		case !working(e):
-			last = proto.CloneOf(m)
-		case m.GetBulletin().GetStamp() < e.GetWorkAt()+length.Milliseconds():
-			m.Bulletin, m.News, m.EarlyNews = last.GetBulletin(), last.GetNews(), m.GetNews()
-		}
-	})
-}
-
-func TestKnownIssueAVeryLateSecondSignatureDropsTheWork(t *testing.T) {
-	scoreAfter := func(late time.Duration) (score uint64) {
-		synctest.Test(t, func(t *testing.T) {
-			r := heldRecord(t, ledgertest.Config{Weights: equalWeights(1)})
-			keepers := newFiveKeepers(r, false)
-			for _, k := range keepers.all {
-				k.lie = staleFor(late)
-			}
-			r.start(0, tireless, keepers.install)
-			time.Sleep(10 * time.Second)
-			r.release()
-			score = r.settledScore()
-		})
-		return score
-	}
-	if score := scoreAfter(10 * time.Second); score < tirelessScore*99/100 {
-		t.Fatalf("after a delay of 10 s it has a score of %d", score)
-	}
-	score := scoreAfter(35 * time.Second)
-	knownbug.Want(t, score >= tirelessScore*95/100, "it has a score of %d of %d", score, tirelessScore)
-}
 
 func TestKnownIssueAMisledHostThatIsDownAtTheSettlementIsMisledAgain(t *testing.T) {
 	testmode.Full(t)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -26,6 +27,8 @@ type view struct {
 	moving   bool
 	standing *pb.Standing
 	clock    clock
+	// revision is the last that two keepers have given. An epoch from one's word has none of its own.
+	revision uint64
 	// madeAfter is the earliest moment at which a keeper can have given the standing, and lookAt when to read it again.
 	madeAfter, lookAt time.Time
 	// clockJumped is set if the answer's time was far from what the host expected.
@@ -33,7 +36,7 @@ type view struct {
 	// disputed is set if an answer with an older revision has come since, the first at disputedAt.
 	disputed   bool
 	disputedAt time.Time
-	// recalled is set if the rest is from the host's folder, or is one keeper's word. It yields to any answer, and no post rests on it.
+	// recalled is set if the rest is from the host's folder, or is one keeper's word. No post rests on it.
 	recalled bool
 	// leaving is set while the owner wants the key to stay out.
 	leaving bool
@@ -54,7 +57,11 @@ func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *strin
 	if stale {
 		return next
 	}
-	next.epoch, next.rulesDiffer, next.recalled = r.GetEpoch(), false, r.GetEpoch().GetRevision() == 0
+	next.revision = cmp.Or(r.GetEpoch().GetRevision(), v.revision)
+	if !v.isAheadOf(r.GetEpoch()) {
+		next.epoch = r.GetEpoch()
+	}
+	next.rulesDiffer, next.recalled = false, next.epoch.GetRevision() == 0
 	switch {
 	case r.GetStanding() != nil:
 		next.standing, next.madeAfter = r.GetStanding(), madeAfter
@@ -66,6 +73,11 @@ func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *strin
 	moved := next.clock.now() - v.clock.now()
 	next.clockJumped = v.epoch != nil && !v.clockJumped && max(moved, -moved) > shortestWaitMs
 	return next
+}
+
+// isAheadOf reports whether the host has verified the challenge that a confirmed epoch still awaits.
+func (v *view) isAheadOf(e *pb.Epoch) bool {
+	return v.recalled && v.epoch.GetRevision() == 0 && protocol.SameAttempt(v.epoch, e) && len(e.GetChallenge()) == 0
 }
 
 // outranks reports whether an answer is older than the view, and so is not to be acted on.

@@ -75,8 +75,15 @@ func (k *Keeper) serveBulletins(peerMux *http.ServeMux) {
 		}
 		return 0
 	}
+	revision := func() (uint64, bool) {
+		view, err := k.health.ViewInService()
+		if err != nil {
+			return 0, false
+		}
+		return view.Summary().GetRevision(), true
+	}
 	service := &serve.Bulletins{
-		Signers: k.signers, Followed: followed, PresenceHash: envelope.PresenceAtKeeper(k.signer.Network, k.ID()), WeightOf: weightOf,
+		Signers: k.signers, Followed: followed, Revision: revision, PresenceHash: envelope.PresenceAtKeeper(k.signer.Network, k.ID()), WeightOf: weightOf,
 	}
 	service.Register(k.server)
 }

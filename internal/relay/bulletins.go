@@ -17,8 +17,12 @@ func (r *Relay) serveBulletins() {
 		now := r.state.Load()
 		return now.roster, now.relays
 	}
+	revision := func() (uint64, bool) {
+		now := r.state.Load()
+		return now.epoch.GetRevision(), now.trouble == ""
+	}
 	service := &serve.Bulletins{
-		Signers: r.signers, Followed: followed, PresenceHash: envelope.PresenceAtRelay(board.Network, r.ID()),
+		Signers: r.signers, Followed: followed, Revision: revision, PresenceHash: envelope.PresenceAtRelay(board.Network, r.ID()),
 		WeightOf: func(host []byte) uint64 { return r.state.Load().weightOf(host) },
 	}
 	service.Register(r.server)

@@ -122,12 +122,18 @@ func tell(members []*member, news *issue) {
 
 // issue is what streams are sent at one moment. Those that have heard the same before share one encoding of it.
 type issue struct {
-	latest *bulletins.Confirmed
-	early  []byte
-	roster *pb.Roster
-	relays *pb.RelayList
+	latest  *bulletins.Confirmed
+	early   []byte
+	roster  *pb.Roster
+	relays  *pb.RelayList
+	stalled bool
 	// editions has one for each set of the parts that a stream may lack.
 	editions [lacksAll + 1]edition
+}
+
+// standsAs reports whether two issues have the same lists, and both or neither are stalled.
+func (i *issue) standsAs(other *issue) bool {
+	return i.stalled == other.stalled && i.roster.GetGeneration() == other.roster.GetGeneration() && i.relays.GetGeneration() == other.relays.GetGeneration()
 }
 
 // The parts that go only to a stream that lacks them.
@@ -178,7 +184,7 @@ func (i *issue) after(h *heard) *edition {
 }
 
 func (i *issue) message(lacks int) *pb.StreamBulletinsResponse {
-	message := &pb.StreamBulletinsResponse{Bulletin: i.latest.Bulletin, EarlyNews: i.early}
+	message := &pb.StreamBulletinsResponse{Bulletin: i.latest.Bulletin, EarlyNews: i.early, Stalled: i.stalled}
 	if lacks&lacksNews != 0 {
 		message.News = i.latest.Encoded
 	}

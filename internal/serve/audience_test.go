@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,7 @@ func newNewsroom(t testing.TB, memory int64) *newsroom {
 	n := &newsroom{service: &Bulletins{
 		Signers:      &bulletins.Signers{Board: &bulletins.Board{Network: loneKeeper.Network, Roster: func() *pb.Roster { return roster }}},
 		Followed:     func() (*pb.Roster, *pb.RelayList) { return nil, nil },
+		Revision:     func() (uint64, bool) { return 0, true },
 		PresenceHash: []byte("this server"), WeightOf: func(host []byte) uint64 {
 			if bytes.Equal(host, weightyHost.Public()) {
 				return 1
@@ -212,4 +214,42 @@ func BenchmarkPushingARevision(b *testing.B) {
 		told.Wait()
 	}
 	b.ReportMetric(float64(b.N*streams)/b.Elapsed().Seconds(), "streams/s")
+}
+
+func TestStreamsAreToldAtOnceOfAStallAndOfANewListOfRelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roster := &pb.Roster{Keepers: []*pb.Keeper{{Id: 1, Key: loneKeeper.Public()}}}
+		var known, relays atomic.Uint64
+		var outOfService atomic.Bool
+		n := &newsroom{service: &Bulletins{
+			Signers:  &bulletins.Signers{Board: &bulletins.Board{Network: loneKeeper.Network, Roster: func() *pb.Roster { return roster }}},
+			Followed: func() (*pb.Roster, *pb.RelayList) { return nil, &pb.RelayList{Generation: relays.Load()} },
+			Revision: func() (uint64, bool) { return known.Load(), !outOfService.Load() },
+		}}
+		n.revise()
+		var told atomic.Pointer[issue]
+		defer n.service.audience.join(&pb.StreamBulletinsRequest{BeatMs: time.Hour.Milliseconds()}, told.Store)()
+		go n.service.publish(t.Context())
+		for _, step := range []struct {
+			what    string
+			happen  func()
+			after   time.Duration
+			stalled bool
+		}{
+			{"a new list", func() { relays.Store(2) }, beatStep, false},
+			{"a revision that is not signed yet", func() { known.Store(2) }, longestLag / 2, false},
+			{"one that is signed, with the next unsigned", func() { n.revise(); known.Store(3) }, longestLag - beatStep, false},
+			{"a revision that stays unsigned", func() {}, 2 * beatStep, true},
+			{"its signature", n.revise, 0, false},
+			{"the end of the service", func() { outOfService.Store(true) }, beatStep, true},
+			{"its return", func() { outOfService.Store(false) }, beatStep, false},
+		} {
+			step.happen()
+			time.Sleep(step.after)
+			synctest.Wait()
+			if got := told.Load(); got == nil || got.message(0).GetStalled() != step.stalled || got.relays.GetGeneration() != 2 {
+				t.Fatalf("after %s a stream has been told %+v", step.what, got)
+			}
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,8 @@ const (
 	shortestBeat, usualBeat = time.Second, 15 * time.Second
 	// beatStep is how late a beat may be. All that are due within one step are written together.
 	beatStep = 200 * time.Millisecond
+	// longestLag is how long a revision may lack its second signature before the streams are told.
+	longestLag = time.Second
 	// nonceGap is how long a nonce waits for others to share the keepers' signatures, and mostNonces how many do.
 	nonceGap, mostNonces = 20 * time.Millisecond, 4096
 )
@@ -33,11 +36,14 @@ type Bulletins struct {
 	Signers *bulletins.Signers
 	// Followed returns the signed roster and list of relays that clients should have. Either may be nil.
 	Followed func() (*pb.Roster, *pb.RelayList)
+	// Revision returns the newest that the server has heard of, signed or not, unless it is out of service.
+	Revision func() (_ uint64, inService bool)
 	// PresenceHash is what a host signs to show this server whose a connection is, and WeightOf returns its weight in the table.
 	PresenceHash []byte
 	WeightOf     func(host []byte) uint64
 
 	audience audience
+	stalled  atomic.Bool
 
 	mu     sync.Mutex
 	nonces *nonceBatch
@@ -97,21 +103,48 @@ func beatOf(r *pb.StreamBulletinsRequest) time.Duration {
 func (b *Bulletins) newest() *issue {
 	roster, relays := b.Followed()
 	latest := b.Signers.Board.Latest()
-	return &issue{latest: latest, early: b.Signers.Board.Early(latest), roster: roster, relays: relays}
+	return &issue{latest: latest, early: b.Signers.Board.Early(latest), roster: roster, relays: relays, stalled: b.stalled.Load()}
 }
 
-// publish tells all streams of each new revision, and those whose beat is due of the newest bulletin, until ctx ends.
+// publish tells all streams of each new revision, roster, list of relays and stall, and those whose beat is due of the newest bulletin, until ctx ends.
 func (b *Bulletins) publish(ctx context.Context) {
-	onRevision := &b.Signers.Board.OnRevision
+	onRevision, told := &b.Signers.Board.OnRevision, new(issue)
+	var behind lag
 	for revised := onRevision.Wait(); wake.Tick(ctx, beatStep, revised); {
+		isRevised := false
 		select {
 		case <-revised:
-			revised = onRevision.Wait()
-			tell(b.audience.everyone(), b.newest())
+			revised, isRevised = onRevision.Wait(), true
 		default:
-			tell(b.audience.dueForBeat(time.Now()), b.newest())
 		}
+		signed := b.Signers.Board.Latest()
+		if signed == nil {
+			continue
+		}
+		known, inService := b.Revision()
+		b.stalled.Store(behind.length(signed.News.GetEpoch().GetRevision(), known) >= longestLag || !inService)
+		news := b.newest()
+		if isRevised || !news.standsAs(told) {
+			tell(b.audience.everyone(), news)
+		} else {
+			tell(b.audience.dueForBeat(time.Now()), news)
+		}
+		told = news
 	}
+}
+
+// lag is since when a signed revision has been behind what a server knows.
+type lag struct {
+	signed uint64
+	since  time.Time
+}
+
+// length takes in the two revisions, and returns for how long that has been so.
+func (l *lag) length(signed, known uint64) time.Duration {
+	if signed != l.signed || signed >= known {
+		l.signed, l.since = signed, time.Now()
+	}
+	return time.Since(l.since)
 }
 
 // nonceBatch is the nonces that share one signature of each keeper. The rest is set once done is closed.

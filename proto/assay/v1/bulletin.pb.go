@@ -528,7 +528,9 @@ type StreamBulletinsResponse struct {
 	Roster *Roster    `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	Relays *RelayList `protobuf:"bytes,4,opt,name=relays,proto3" json:"relays,omitempty"`
 	// A keeper's own News of a challenge, in binary form, while no second keeper has signed them. Only the challenge in them proves itself.
-	EarlyNews     []byte `protobuf:"bytes,5,opt,name=early_news,json=earlyNews,proto3" json:"early_news,omitempty"`
+	EarlyNews []byte `protobuf:"bytes,5,opt,name=early_news,json=earlyNews,proto3" json:"early_news,omitempty"`
+	// Set while the server may lack news: it is out of service, or has known a later revision for a second. Ask with Watch meanwhile.
+	Stalled       bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +598,13 @@ func (x *StreamBulletinsResponse) GetEarlyNews() []byte {
 		return x.EarlyNews
 	}
 	return nil
+}
+
+func (x *StreamBulletinsResponse) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 type ReadClocksRequest struct {
@@ -974,14 +983,15 @@ const file_assay_v1_bulletin_proto_rawDesc = "" +
 	"\x05spare\x18\x10 \x01(\bR\x05spare\"<\n" +
 	"\bPresence\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\fR\x04host\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xd3\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xed\x01\n" +
 	"\x17StreamBulletinsResponse\x12.\n" +
 	"\bbulletin\x18\x01 \x01(\v2\x12.assay.v1.BulletinR\bbulletin\x12\x12\n" +
 	"\x04news\x18\x02 \x01(\fR\x04news\x12(\n" +
 	"\x06roster\x18\x03 \x01(\v2\x10.assay.v1.RosterR\x06roster\x12+\n" +
 	"\x06relays\x18\x04 \x01(\v2\x13.assay.v1.RelayListR\x06relays\x12\x1d\n" +
 	"\n" +
-	"early_news\x18\x05 \x01(\fR\tearlyNews\"T\n" +
+	"early_news\x18\x05 \x01(\fR\tearlyNews\x12\x18\n" +
+	"\astalled\x18\x06 \x01(\bR\astalled\"T\n" +
 	"\x11ReadClocksRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12)\n" +
 	"\x10known_generation\x18\x02 \x01(\x04R\x0fknownGeneration\"\xa2\x01\n" +
