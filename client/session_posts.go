@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/wire/schedule"
 	"kestrelgrid.example/assay/internal/wire/speakers"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // A host's post has one of three outcomes. Two keepers have acknowledged or taken it, two have refused it, or it is unknown.
@@ -61,7 +62,17 @@ func (s *HostSession) PostClaim(ctx context.Context, r *pb.PostClaimRequest) (*p
 // PostOpening succeeds once two keepers have the opening, unless the caller sees to that by [WithOpenPost].
 func (s *HostSession) PostOpening(ctx context.Context, r *pb.PostOpeningRequest) (*pb.PostOpeningResponse, error) {
 	answer, settle, err := postOnce(ctx, s, asking((*Client).PostOpening, r), asking((*Client).PostOpening, r))
-	return answer, cmp.Or(err, settleOrHandOver(ctx, settle))
+	if err != nil {
+		return answer, err
+	}
+	// If no second keeper takes the repeat, one may still bear out the host's standing.
+	if err = settleOrHandOver(ctx, settle); Retryable(err) {
+		now, _ := s.confirmWatch(ctx, &pb.WatchRequest{Host: s.host, Rules: protocol.Version}, standingIn)
+		if a := now.Answer(); a.GetEpoch().GetNumber() == r.GetOpening().GetEpoch() && a.GetStanding().GetOpened() {
+			return answer, nil
+		}
+	}
+	return answer, err
 }
 
 func settleOrHandOver(ctx context.Context, settle func(context.Context) error) error {

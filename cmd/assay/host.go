@@ -77,7 +77,7 @@ func hostCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return f.run(cmd.Context(), *metrics, log)
+		return f.runOnEachJoinedNetwork(cmd, *metrics, log)
 	}
 	cmd.AddCommand(hostInitCommand(f), hostTestCommand(f), hostPauseCommand(f), hostLeaveCommand(f), hostJoinCommand(f), hostConsentCommand(f))
 	cmd.AddCommand(hostAddressCommand(f), hostWithdrawCommand(f), hostCloseCommand(f), hostStatusCommand(f))

@@ -111,7 +111,7 @@ func (f *hostFlags) initNextKey(ctx context.Context, name string) (public, advic
 	case saved == nil:
 		err = disk.WriteNew(filepath.Join(f.dir, firstKeyFile), fmt.Appendf(nil, "%x\n", account.GetKey()))
 	}
-	err = errors.Join(err, passOnFollowed(f.dir, c))
+	err = errors.Join(err, f.keepNetwork(c.Network()), passOnFollowed(f.dir, c))
 	public = owner.NewKey{Signer: keys.Public(key), Machine: account.GetKey()}.String()
 	if bytes.Equal(account.GetSigner(), keys.Public(key)) {
 		return public, "This key signs for the host already. To replace it, make another in a new folder.", err

@@ -82,6 +82,9 @@ func (j *joining) join(cmd *cobra.Command, args []string) error {
 			return err
 		}
 	}
+	if len(args) > 0 && !j.service {
+		j.warnOfOtherNetwork(cmd)
+	}
 	if err := j.callLeavingOff(len(args) > 0 || cmd.Flags().Changed("network")); err != nil {
 		return err
 	}
@@ -125,13 +128,25 @@ func (j *joining) fetchNetwork(ctx context.Context, url string) error {
 	return j.keepNetwork(network)
 }
 
-func (j *joining) keepNetwork(network *pb.Network) error {
+// warnOfOtherNetwork says so if a host that is running does not follow the join, as when it was given --network.
+func (j *joining) warnOfOtherNetwork(cmd *cobra.Command) {
+	m, err := j.open()
+	if err != nil {
+		return // the next step meets the same error
+	}
+	defer m.client.Close()
+	if err := m.awaitRunningNetwork(cmd.Context()); errors.Is(err, errOtherNetwork) {
+		cmd.PrintErrf("The host is still running on another network. Restart it, with no --network.\n")
+	}
+}
+
+func (f *hostFlags) keepNetwork(network *pb.Network) error {
 	text, err := protocol.FormatNetwork(network)
 	if err != nil {
 		return err
 	}
-	j.network.path = j.joinedNetwork()
-	return disk.Replace(j.network.path, text, 0o644)
+	f.network.path = f.joinedNetwork()
+	return disk.Replace(f.network.path, text, 0o644)
 }
 
 // callLeavingOff acts on all networks unless the command names one: the host may run on another than the default file's.

@@ -22,10 +22,11 @@ func hostPauseCommand(f *hostFlags) *cobra.Command {
 
 The pause covers the open epoch and those after it, %d at most. It stops nothing.
 If the host has begun the open epoch, it must open its claim and vote to be paid in full,
-so the command returns once that epoch has settled. Then stop the host yourself, and start it as soon as you like.
+so the command returns once that epoch has settled. The host then begins no work for %v.
+Stop it yourself, and start it as soon as you like.
 
 Epochs that it misses earn nothing, and its voting weight fades.
-The next pause can begin %d epochs later for each of this one's.`, protocol.MaxPauseEpochs, protocol.PauseSpacing),
+The next pause can begin %d epochs later for each of this one's.`, protocol.MaxPauseEpochs, host.StopGrace, protocol.PauseSpacing),
 		Args: cobra.NoArgs,
 	}
 	epochs := cmd.Flags().Uint64("epochs", 0, "how many epochs the pause covers")
@@ -53,6 +54,17 @@ The next pause can begin %d epochs later for each of this one's.`, protocol.MaxP
 func (m *machine) awaitPay(ctx context.Context, out io.Writer, atOnce bool) error {
 	var awaited uint64
 	for {
+		running, err := m.isRunning()
+		if err != nil {
+			return err
+		}
+		// The next epoch may begin at any moment.
+		if running && !atOnce {
+			if err := host.Stopping.Give(m.dir); err != nil {
+				return err
+			}
+			host.AwaitNoticed(ctx)
+		}
 		now, err := m.watch(ctx, 0)
 		if awaited > 0 && client.Retryable(err) && client.Pause(ctx, leavePause, err) == nil {
 			continue
@@ -60,26 +72,19 @@ func (m *machine) awaitPay(ctx context.Context, out io.Writer, atOnce bool) erro
 		if err != nil {
 			return err
 		}
-		running, err := m.isRunning()
-		if err != nil {
-			return err
-		}
 		e, standing := now.GetEpoch(), now.GetStanding()
 		isAtWork := running && e.GetSeal() == nil && host.BeganIn(m.dir, m.signer.Network) == e.GetNumber()
 		switch {
-		case !isAtWork && standing.GetScore() == 0, awaited > 0 && awaited < e.GetNumber():
+		case !isAtWork && standing.GetScore() == 0:
 			fmt.Fprintln(out, "The host can be stopped.")
 			return nil
 		case atOnce || !running:
 			fmt.Fprintf(out, "To be paid in full for epoch %d, the host must run until it logs `a restart is safe`. "+
 				"A claim that stays unopened earns nothing, and pays a higher fee.\n", e.GetNumber())
 			return nil
-		case awaited == 0:
+		case awaited != e.GetNumber():
 			awaited = e.GetNumber()
 			fmt.Fprintf(out, "Keep it running to open its claim and vote, until epoch %d settles in about %v.\n", awaited, host.DepartureOf(now).In.Round(time.Second))
-		}
-		if err := client.Pause(ctx, leavePause, nil); err != nil {
-			return err
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/assay/client"
+	"kestrelgrid.example/assay/internal/host"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/protocol/address"
@@ -103,14 +104,14 @@ func (m *machine) withdraw(cmd *cobra.Command, text string, request pending) err
 	if err := m.client.KeepAndInstruct(cmd.Context(), m.signer, &pb.Instruction{Withdrawal: &amount}, keep); err != nil {
 		return safeToRepeat(err)
 	}
-	return m.printPayee(cmd)
+	return m.announcePayee(cmd)
 }
 
 // instructAgain learns the outcome of an instruction that was signed for some network, which may be an earlier one.
 func (m *machine) instructAgain(cmd *cobra.Command, network []byte, signed *pb.Instruction) error {
 	_, refusal := m.client.PostInstruction(cmd.Context(), &pb.PostInstructionRequest{Instruction: signed})
 	if refusal == nil {
-		return m.printPayee(cmd)
+		return m.announcePayee(cmd)
 	}
 	if client.Retryable(refusal) {
 		return safeToRepeat(refusal)
@@ -120,7 +121,7 @@ func (m *machine) instructAgain(cmd *cobra.Command, network []byte, signed *pb.I
 	case err != nil:
 		return err
 	case bytes.Equal(last, protocol.InstructionID(network, signed)):
-		return m.printPayee(cmd)
+		return m.announcePayee(cmd)
 	case bytes.Equal(last, signed.GetFollows()):
 		return errNeverCounted
 	}
@@ -180,13 +181,16 @@ func (f *hostFlags) instruct(cmd *cobra.Command, draft instructor) *cobra.Comman
 		if err := m.client.Instruct(cmd.Context(), m.signer, instruction); err != nil {
 			return safeToRepeat(err)
 		}
-		return m.printPayee(cmd)
+		return m.announcePayee(cmd)
 	}
 	return cmd
 }
 
-// printPayee says how the host is paid, once its instruction is carried out.
-func (m *machine) printPayee(cmd *cobra.Command) error {
+// announcePayee tells the running host that its instruction is carried out, and says how it is paid.
+func (m *machine) announcePayee(cmd *cobra.Command) error {
+	if err := host.AccountChanged.Give(m.dir); err != nil {
+		cmd.PrintErrf("A running host may learn of this only after an epoch, unless you restart it: %v\n", err)
+	}
 	account, _, err := m.ownAccount(cmd.Context())
 	if err == nil {
 		_, err = fmt.Fprint(cmd.OutOrStdout(), describePayee(account, m.signer.Key))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -94,19 +95,38 @@ func valueForService(f *pflag.Flag) (string, error) {
 	value := f.Value.String()
 	switch kind, _ := pflag.UnquoteUsage(f); {
 	case kind == "file" && value != "":
-		return visiblePath(value)
+		return usablePath(value, service.Read)
 	case kind == "program":
 		words, err := programCommand(f.Name, value)
 		if words == nil {
 			return "", err
 		}
-		words[0], err = visiblePath(words[0])
+		words[0], err = usablePath(words[0], service.Run)
+		for _, argument := range words[1:] {
+			err = cmp.Or(err, checkArgument(argument))
+		}
 		return config.JoinWords(words), err
 	}
 	return value, nil
 }
 
-func visiblePath(path string) (string, error) {
+// checkArgument fails if a program's argument names a file that the service would not find, or could not read.
+func checkArgument(argument string) error {
+	_, value, _ := strings.Cut(argument, "=")
+	for _, path := range []string{argument, value} {
+		if _, err := os.Stat(path); err != nil {
+			continue
+		}
+		whole, err := usablePath(path, service.Read)
+		if !filepath.IsAbs(path) {
+			return fmt.Errorf("the service works in another folder, so give %s in place of %s", whole, path)
+		}
+		return err
+	}
+	return nil
+}
+
+func usablePath(path string, use service.Use) (string, error) {
 	path, err := filepath.Abs(path)
-	return path, cmp.Or(err, service.CheckVisible(path))
+	return path, cmp.Or(err, serviceMachine.CheckUsable(path, use))
 }

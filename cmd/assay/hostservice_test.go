@@ -73,7 +73,7 @@ func TestJoinLeavesAServiceAndIsSafeToRepeat(t *testing.T) {
 	if err != nil || strings.Count(application, "\n") != 1 {
 		t.Errorf("it printed %q, and gave %v", application, err)
 	}
-	const calls = "systemd-sysusers --inline u assay\nsystemctl daemon-reload\nsystemctl enable assay-host\nsystemctl restart assay-host\n"
+	const calls = "systemd-sysusers --inline u assay\nsystemctl daemon-reload\nsystemctl enable assay-host\nsystemctl restart assay-host\nsystemctl is-active assay-host\n"
 	if got := contentOf(t, "calls"); got != calls {
 		t.Errorf("it ran:\n%s", got)
 	}
@@ -106,11 +106,22 @@ func TestAHostThatHasAKeyAndAFileButNoURLBecomesAService(t *testing.T) {
 	}
 }
 
+func TestAServiceThatEndsAtOnceIsReported(t *testing.T) {
+	testmode.Full(t)
+	c := keepertest.New(t, keepertest.Options{})
+	mockMachine(t)
+	noError(t, os.WriteFile(filepath.Join(os.Getenv("PATH"), "systemctl"), []byte("#!/bin/sh\n[ $1 != is-active ]\n"), 0o700))
+	wantJoinToFail(t, "it has ended at once", "--name", "rig", "--network", c.Layout.Network())
+}
+
 func TestAServiceThatCouldNotRunIsRefusedBeforeAnythingIsMade(t *testing.T) {
 	mockMachine(t)
 	wantJoinToFail(t, "leave out --dir", "--name", "rig", "--dir", "elsewhere")
 	wantJoinToFail(t, "go together", "--name", "rig", "--before-work", "/bin/sh")
 	wantJoinToFail(t, "--runner", "--name", "rig", "--runner", "missing")
+	noError(t, os.WriteFile("runner.sh", nil, 0o755))
+	wantJoinToFail(t, "/runner.sh in place of runner.sh", "--name", "rig", "--runner", "/bin/sh runner.sh")
+	wantJoinToFail(t, "/runner.sh in place of runner.sh", "--name", "rig", "--runner", "/bin/sh --file=runner.sh")
 	noError(t, os.MkdirAll("usr/local/bin", 0o700))
 	noError(t, os.WriteFile("usr/local/bin/assay", []byte("a keeper's release"), 0o700))
 	wantJoinToFail(t, "assay differs from this release's", "--name", "rig")
@@ -119,7 +130,7 @@ func TestAServiceThatCouldNotRunIsRefusedBeforeAnythingIsMade(t *testing.T) {
 	if exists("var") || exists("etc") || exists("calls") || exists(defaultHostFolder) {
 		t.Error("something was made")
 	}
-	if _, err := visiblePath("/home/ann/runner"); err == nil || !bytes.Contains(systemd.HostUnit, []byte("\nProtectHome=yes\n")) {
+	if _, err := usablePath("/home/ann/runner", service.Run); err == nil || !bytes.Contains(systemd.HostUnit, []byte("\nProtectHome=yes\n")) {
 		t.Errorf("a runner in a home folder gives %v, or the unit no longer hides those", err)
 	}
 }

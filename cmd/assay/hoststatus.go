@@ -90,6 +90,8 @@ func (m *machine) folderStatus() (s *hostStatus, err error) {
 	}
 	s.adviseIf(s.Leaving, "It has been told to leave, so it makes no claim. `assay host join` brings it back.")
 	s.adviseIf(!s.Running && !s.Leaving, "No process runs in this folder. Start it with `assay host`.")
+	elsewhere := m.checkRunningNetwork()
+	s.adviseIf(elsewhere != nil, "It earns nothing here, as %v.", elsewhere)
 	return s, nil
 }
 

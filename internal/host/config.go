@@ -33,6 +33,8 @@ type API interface {
 	PostGoodbye(context.Context, *pb.PostGoodbyeRequest) (*pb.PostGoodbyeResponse, error)
 	GetBriefs(context.Context, *pb.GetBriefsRequest) (*pb.GetBriefsResponse, error)
 	GetProgress(context.Context, *pb.GetProgressRequest) (*pb.GetProgressResponse, error)
+	GetEpoch(context.Context, *pb.GetEpochRequest) (*pb.GetEpochResponse, error)
+	GetHost(context.Context, *pb.GetHostRequest) (*pb.GetHostResponse, error)
 	ListHosts(context.Context, *pb.ListHostsRequest) (*pb.ListHostsResponse, error)
 	Module(ctx context.Context, kind string) ([]byte, error)
 }

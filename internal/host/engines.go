@@ -27,7 +27,7 @@ func (h *Host) AwaitPrepared(ctx context.Context) {
 	h.mu.Lock()
 	t, l := h.epochRun.Load(), h.launch
 	h.mu.Unlock()
-	if t.engineTried != nil {
+	if t != nil && t.engineTried != nil {
 		awaitEvent(ctx, t.engineTried)
 	}
 	if l != nil {

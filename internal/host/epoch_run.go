@@ -32,9 +32,9 @@ type epochRun struct {
 	// engineTried is closed after the trial of a module's fastest engine. It is nil for a built-in puzzle.
 	engineTried chan struct{}
 
-	// validator and hasClaimant change only under the host's lock.
-	validator   *validator
-	hasClaimant bool
+	// These change only under the host's lock.
+	validator           *validator
+	hasClaimant, learns bool
 
 	// claiming is set once the run has begun to post. It and saidGoodbye change only under the host's lock.
 	claiming    atomic.Bool
@@ -114,6 +114,7 @@ func (t *epochRun) follow(v *view) {
 		t.host.running.Go(func() { t.claim(t.working) })
 	}
 	t.leaveIfDue(v)
+	t.learnIfMisled(v)
 	if v.epoch.GetSeal() == nil {
 		return
 	}

@@ -49,6 +49,8 @@ type Host struct {
 	lastScore atomic.Pointer[pastScore]
 	// beganIn is the last epoch in which this process or an earlier one began to work.
 	beganIn atomic.Uint64
+	// learntFrom is the last epoch whose wrong samples this process has tried its engines on.
+	learntFrom atomic.Uint64
 	// resumed is set once a claim has looked for what an earlier process left.
 	resumed atomic.Bool
 	// runnerWrongOn is the kind of puzzle on which the runner has got a claim's sample wrong, if any.
@@ -112,7 +114,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.life = ctx
 	defer h.stop()
 	if c.Dir != nil {
-		go h.followLeaving(ctx)
+		go h.followFolder(ctx)
 		go h.recallLimited()
 		go h.recallChallenge(ctx)
 	}
@@ -184,17 +186,28 @@ func (h *Host) update(change func(old *view) *view) {
 	}
 	h.view.Store(v)
 	defer close(old.superseded)
+	t := h.epochRun.Load()
 	if v.epoch == nil {
+		h.standDown(t)
 		return
 	}
 	h.warnOfUpgrade(old.epoch, v.epoch)
-	t := h.epochRun.Load()
 	// If the phase goes back, the later one was false, and the run may have ended tasks that are still needed.
 	if t == nil || !t.covers(v) || v.epoch.GetPhase() < old.epoch.GetPhase() {
 		t = newEpochRun(h, v, t)
 		h.epochRun.Store(t)
 	}
 	t.follow(v)
+}
+
+// standDown ends a run, if there is one, and leaves the host as it was at its start. The caller holds the lock.
+func (h *Host) standDown(t *epochRun) {
+	if t != nil {
+		t.end()
+		h.releaseRunner()
+		h.epochRun.Store(nil)
+		h.resumed.Store(false)
+	}
 }
 
 // noticeTwin reports evidence that another process is using the host's key.

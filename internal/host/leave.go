@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/storage/disk"
-	"kestrelgrid.example/assay/internal/support/wake"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -17,8 +16,6 @@ const (
 	// begunFile has the network's ID and the number of the last epoch in which the host began to work.
 	begunFile = "begun"
 	begunText = "%x %d"
-	// leavingPoll is how often a running host looks for leavingMarker.
-	leavingPoll = time.Second
 )
 
 // Leave tells the host of a folder to leave a network, now if it is running and at every
@@ -32,7 +29,7 @@ func Leave(ctx context.Context, dir disk.FS, network []byte) error {
 	if err := disk.WriteFile(dir, name, []byte(leavingText)); err != nil {
 		return err
 	}
-	wake.Sleep(ctx, leavingPoll+leavingPoll/2, nil)
+	AwaitNoticed(ctx)
 	return nil
 }
 
@@ -57,14 +54,6 @@ func Join(dir disk.FS, network []byte) error { return leavingMarker.remove(dir, 
 
 // JoinEverywhere undoes Leave on every network.
 func JoinEverywhere(dir disk.FS) error { return leavingMarker.removeEverywhere(dir) }
-
-// followLeaving looks for the owner's word until ctx ends. It may hang with the disk, so nothing waits for it.
-func (h *Host) followLeaving(ctx context.Context) {
-	for ctx.Err() == nil {
-		h.readLeaving()
-		wake.Sleep(ctx, leavingPoll, nil)
-	}
-}
 
 func (h *Host) readLeaving() {
 	leaving, err := Leaving(h.config.Dir, h.config.Network)
@@ -93,7 +82,7 @@ func (t *epochRun) began() bool { return t.host.beganIn.Load() == t.epoch.GetNum
 
 // staysOut reports whether the run is to make no claim. A goodbye on the record may have come from elsewhere.
 func (t *epochRun) staysOut(v *view) bool {
-	leaves := v.leaving || v.standing.GetLeaving()
+	leaves := v.leaving || v.stopping || v.standing.GetLeaving()
 	return (leaves && !t.began() || v.lacksClass || t.rests(v) || v.banned()) && !t.hasClaim(v)
 }
 

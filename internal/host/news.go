@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/support/wake"
@@ -23,6 +24,8 @@ const (
 	standingLife = 30 * time.Minute
 	// All hosts read it after the same news, so each waits a random time of up to spreadAHost for each host of the network.
 	spreadAHost = 100 * time.Microsecond
+	// A machine that has an owner also reads it at least this long before each challenge that has a set time.
+	lookAhead = 2 * time.Second
 )
 
 // keepTrying repeats a step until ctx ends, with a pause after each failure.
@@ -96,7 +99,16 @@ func (h *Host) watch(ctx context.Context, request *pb.WatchRequest) error {
 	if err != nil {
 		return err
 	}
-	if err := h.checkAnswer(response); err != nil {
+	err = h.checkAnswer(response)
+	if pb.ReasonOf(err) == pb.Reason_REASON_WRONG_KEY {
+		h.update(func(old *view) *view {
+			if old.outranks(response, madeAfter) {
+				return nil
+			}
+			return &view{replaced: true, leaving: old.leaving, stopping: old.stopping, superseded: make(chan struct{})}
+		})
+	}
+	if err != nil {
 		return err
 	}
 	news := response.GetEpoch()
@@ -106,7 +118,7 @@ func (h *Host) watch(ctx context.Context, request *pb.WatchRequest) error {
 	h.update(func(old *view) *view {
 		next := old.next(response, madeAfter, h.config.Class)
 		if next != nil && !next.disputed {
-			next.lookAt = h.nextLook(old, next, response)
+			next.lookAt = next.lookBeforeWork(h.nextLook(old, next, response), response.GetHosts())
 		}
 		return next
 	})
@@ -154,6 +166,22 @@ func (h *Host) nextLook(old, next *view, answer *pb.WatchResponse) time.Time {
 		}
 	}
 	return old.lookAt
+}
+
+// lookBeforeWork brings a look forward if an owner may replace the host's key before the next challenge. No news tell of that.
+func (v *view) lookBeforeWork(planned time.Time, hosts uint32) time.Time {
+	if len(v.standing.GetAccount().GetOwner()) == 0 || v.epoch.GetPhase() != pb.Phase_PHASE_WAITING {
+		return planned
+	}
+	spread := time.Duration(hosts) * spreadAHost
+	wait := millis(protocol.NotBefore(v.epoch)-v.clock.now()) - lookAhead - spread
+	switch {
+	case protocol.Held(v.epoch):
+		wait = millis(longestWaitMs)
+	case wait < lookAhead, time.Until(planned) < wait+spread:
+		return planned
+	}
+	return slices.MinFunc([]time.Time{planned, time.Now().Add(wait + rand.N(1+spread))}, time.Time.Compare)
 }
 
 // checkAnswer refuses an answer that the host must not act on.

@@ -87,7 +87,7 @@ func (h *Host) recallChallenge(ctx context.Context) {
 		return
 	}
 	h.update(func(old *view) *view {
-		if old.epoch != nil || old.rulesDiffer {
+		if old.epoch != nil || old.rulesDiffer || old.replaced {
 			return nil
 		}
 		h.log.Info("no keeper has answered, so the host works on its saved challenge", "epoch", answer.GetEpoch().GetNumber())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"slices"
 	"sync"
@@ -267,6 +268,22 @@ func (r *record) GetProgress(context.Context, *pb.GetProgressRequest) (response 
 }
 
 // ListHosts gives the claimants of the last settled epoch.
+func (r *record) GetEpoch(context.Context, *pb.GetEpochRequest) (response *pb.GetEpochResponse, _ error) {
+	r.read(func() { response = &pb.GetEpochResponse{Epoch: r.net.Settled.Summary()} })
+	return response, nil
+}
+
+func (r *record) GetHost(_ context.Context, q *pb.GetHostRequest) (response *pb.GetHostResponse, _ error) {
+	r.read(func() {
+		for _, h := range r.net.Hosts {
+			if hex.EncodeToString(h.Public()) == q.GetHost() {
+				response = &pb.GetHostResponse{Host: h.In(r.net.Settled)}
+			}
+		}
+	})
+	return response, nil
+}
+
 func (r *record) ListHosts(_ context.Context, q *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
 	response := new(pb.ListHostsResponse)
 	r.read(func() {

@@ -45,7 +45,9 @@ func requestSize(t *timings, copies int, phase, left time.Duration) uint64 {
 		longest = min(longest, left)
 	} else {
 		// It counts only if the seal moves, which may be by little. So only a latency that every request has makes it longer.
-		length = min(length, max(-left/requestsToSeal, latenciesARequest*least, shortestRequest))
+		// The work may also start again, and then waits for it. At this length that costs about what the latency does otherwise.
+		balanced := time.Duration(math.Sqrt(float64(least) * float64(phase) / 2))
+		length = min(length, max(min(-left/requestsToSeal, balanced), latenciesARequest*least, shortestRequest))
 	}
 	return min(t.unitsIn(length-least, longest), runner.MaxCount, largestStep/2/uint64(copies))
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/support/wake"
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
@@ -75,6 +78,11 @@ type duty []committee.Place
 
 func (d duty) claim() uint32 { return d[0].Claim }
 
+// checks reports whether one of the slots has one of some samples.
+func (d duty) checks(rules *vote.Round, samples vote.Samples) bool {
+	return slices.ContainsFunc(d, func(p committee.Place) bool { return !rules.Checks(p.Slot, samples).Empty() })
+}
+
 func startRound(v *validator, number uint32) *round {
 	r := &round{
 		validator: v, number: number, began: time.Now(),
@@ -88,7 +96,7 @@ func startRound(v *validator, number uint32) *round {
 func (r *round) run() {
 	duties := r.draw()
 	r.awaitTrial(duties)
-	if r.onModule() && len(duties) > 0 {
+	if r.onModule() && len(duties) > 0 && protocol.RulesOf(r.sealed) < protocol.Version7 {
 		r.host.running.Go(r.confirmFindings)
 	}
 	r.change(func() { r.drawn, r.duties, r.pending, r.fetching = true, len(duties), duties, true })
@@ -111,12 +119,12 @@ func (r *round) draw() []openDuty {
 	if r.onModule() {
 		r.stepSamples = 1
 	}
-	return r.listDuties()
+	return listDuties(r.rules, r.sealed, r.seat)
 }
 
-func (r *round) listDuties() []openDuty {
-	places := r.rules.Places(committee.Seat{Offset: r.seat.GetOffset(), Weight: r.seat.GetWeight()}, nil)
-	duties := make([]openDuty, 0, min(len(places), int(r.sealed.GetSeal().GetClaims())))
+func listDuties(rules *vote.Round, sealed *pb.Epoch, seat *pb.Seat) []openDuty {
+	places := rules.Places(committee.Seat{Offset: seat.GetOffset(), Weight: seat.GetWeight()}, nil)
+	duties := make([]openDuty, 0, min(len(places), int(sealed.GetSeal().GetClaims())))
 	for first, end := 0, 1; end <= len(places); end++ {
 		if end == len(places) || places[end].Claim != places[first].Claim {
 			duties = append(duties, openDuty{duty: places[first:end]})

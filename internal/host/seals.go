@@ -86,6 +86,14 @@ func (s *Seals) check(network []byte, e *pb.Epoch) error {
 	return nil
 }
 
+// checkSettled refuses a past epoch that the keepers have not sealed as it stands.
+func (s *Seals) checkSettled(network []byte, e *pb.Epoch) error {
+	if err := matchSeal(network, e); err != nil {
+		return err
+	}
+	return s.verify(e.GetSeal())
+}
+
 // round returns vote.NewRound of an epoch that has passed check.
 func (s *Seals) round(sealed *pb.Epoch, number uint32) *vote.Round {
 	s.mu.Lock()

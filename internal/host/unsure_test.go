@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -89,7 +88,7 @@ func TestAHostRepeatsOnlyItsLastUnknownClaim(t *testing.T) {
 }
 
 // Before rules 7 no opening is acknowledged, and here no second keeper takes its repeat.
-func TestKnownIssueAHostThatOnlyOneKeeperServesCallsItsClaimUnopened(t *testing.T) {
+func TestAHostThatOnlyOneKeeperServesKnowsThatItsClaimIsOpened(t *testing.T) {
 	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		r := newRecord(t, equalWeights(2)...)
@@ -101,6 +100,8 @@ func TestKnownIssueAHostThatOnlyOneKeeperServesCallsItsClaimUnopened(t *testing.
 		}
 		h := r.start(0, honest, keepers.install)
 		r.sleepUntil(r.until(func(e *pb.Epoch) bool { return e.GetCounts().GetOpened() > 0 }).GetDeadline() - 1)
-		knownbug.Want(t, h.Status().Opened, "the record has its opening, and at the deadline it says that it has none")
+		if !h.Status().Opened {
+			t.Error("the record has its opening, and at the deadline it says that it has none")
+		}
 	})
 }

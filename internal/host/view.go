@@ -38,8 +38,10 @@ type view struct {
 	disputedAt time.Time
 	// recalled is set if the rest is from the host's folder, or is one keeper's word. No post rests on it.
 	recalled bool
-	// leaving is set while the owner wants the key to stay out.
-	leaving bool
+	// leaving is set while the owner wants the key to stay out, and stopping while it is about to stop the process.
+	leaving, stopping bool
+	// replaced is set while another key signs for the host. The view then has nothing of the record.
+	replaced bool
 	// rulesDiffer is set while the network follows other rules than this program. The rest is then stale.
 	rulesDiffer bool
 	// superseded is closed once there is a newer view.
@@ -49,7 +51,7 @@ type view struct {
 // next returns the view that follows from an answer, or nil if that changes nothing.
 func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *string) *view {
 	stale := v.outranks(r, madeAfter)
-	if stale && v.disputed {
+	if stale && v.disputed || v.replaced && r.GetStanding() == nil {
 		return nil
 	}
 	next := v.successor()
@@ -61,7 +63,7 @@ func (v *view) next(r *pb.WatchResponse, madeAfter time.Time, wantedClass *strin
 	if !v.isAheadOf(r.GetEpoch()) {
 		next.epoch = r.GetEpoch()
 	}
-	next.rulesDiffer, next.recalled = false, next.epoch.GetRevision() == 0
+	next.rulesDiffer, next.replaced, next.recalled = false, false, next.epoch.GetRevision() == 0
 	switch {
 	case r.GetStanding() != nil:
 		next.standing, next.madeAfter = r.GetStanding(), madeAfter

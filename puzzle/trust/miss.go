@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -49,11 +50,7 @@ func Remember(ctx context.Context, m Module, runner *Runner, store Store) error 
 		return err
 	}
 	runner.recordOn(m).earlier.Store(new(slices.Clone(stored)))
-	var ask Ask
-	if now := runner.recordOn(m).working.Load(); now != nil && now.ctx.Err() == nil {
-		ask = now.ask
-	}
-	runner.retry(ctx, m, ask)
+	runner.retry(ctx, m, runner.workingOn(m))
 	kept := keptTrial{module: m, store: store}
 	// The trial comes second, so that an engine which it passed and which was outvoted later never runs alone.
 	if ctx.Err() == nil {
@@ -88,13 +85,24 @@ func Remember(ctx context.Context, m Module, runner *Runner, store Store) error 
 	}
 }
 
-// retry confirms the units that earlier processes stored. That outvotes whatever still gets one wrong. With no runner, ask is nil.
-func (r *Runner) retry(ctx context.Context, m Module, ask Ask) {
-	earlier := r.recordOn(m).earlier.Load()
-	if earlier == nil {
-		return
+// Doubt gives the fastest engine and the runner some units that this machine may have got wrong. A runner that starts later gets them then.
+func (r *Runner) Doubt(ctx context.Context, m Module, units []puzzle.Unit) {
+	r.recordOn(m).doubted.Store(&units)
+	r.retry(ctx, m, r.workingOn(m))
+}
+
+// workingOn returns how to ask the program that works on a module, or nil if there is none.
+func (r *Runner) workingOn(m Module) Ask {
+	if now := r.recordOn(m).working.Load(); now != nil && now.ctx.Err() == nil {
+		return now.ask
 	}
-	for _, unit := range *earlier {
+	return nil
+}
+
+// retry confirms the units that are doubted, or that earlier processes stored. That outvotes whatever still gets one wrong. With no runner, ask is nil.
+func (r *Runner) retry(ctx context.Context, m Module, ask Ask) {
+	known, none := r.recordOn(m), new([]puzzle.Unit)
+	for _, unit := range slices.Concat(*cmp.Or(known.earlier.Load(), none), *cmp.Or(known.doubted.Load(), none)) {
 		right, err := confirm(ctx, m, unit)
 		if err != nil || ask == nil {
 			continue // a unit with no result outvotes nothing

@@ -40,6 +40,8 @@ type Runner struct {
 type record struct {
 	miss    Miss
 	earlier atomic.Pointer[[]puzzle.Unit]
+	// doubted has the units that Doubt was last given.
+	doubted atomic.Pointer[[]puzzle.Unit]
 	// working is the last program to answer its trial rightly, however slowly. It gets those units, whichever of the two comes first.
 	working atomic.Pointer[program]
 }

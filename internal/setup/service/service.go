@@ -11,9 +11,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"kestrelgrid.example/assay/deploy/systemd"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/wake"
 )
 
 // Name is the service's, for systemctl.
@@ -33,8 +35,8 @@ const (
 	bootedMark = "/run/systemd/system"
 )
 
-// hiddenFolders are those that the unit keeps from the host.
-var hiddenFolders = []string{"/home/", "/root/", "/run/user/", "/tmp/", "/var/tmp/"}
+// startTime is how long a host takes to find that it cannot start. The unit restarts it only later.
+const startTime = time.Second
 
 // Machine is the folder in which a machine's files begin: "/", but for tests.
 type Machine string
@@ -43,16 +45,6 @@ func (m Machine) at(path string) string { return filepath.Join(string(m), path) 
 
 // Folder is the host's.
 func (m Machine) Folder() string { return m.at(folder) }
-
-// CheckVisible fails if the service cannot see an absolute path.
-func CheckVisible(path string) error {
-	for _, hidden := range hiddenFolders {
-		if strings.HasPrefix(path, hidden) {
-			return fmt.Errorf("the service cannot see %s, or anything else in %s: move it, as to /usr/local or /etc/assay", path, hidden)
-		}
-	}
-	return nil
-}
 
 // Installation is a service that is ready to be installed.
 type Installation struct {
@@ -112,9 +104,21 @@ func (i *Installation) Start(ctx context.Context, flags []string) error {
 		{"systemctl", "enable", Name},
 		{"systemctl", "restart", Name},
 	} {
-		if said, err := exec.CommandContext(ctx, command[0], command[1:]...).CombinedOutput(); err != nil {
-			return fmt.Errorf("%s: %w: %s", strings.Join(command, " "), err, bytes.TrimSpace(said))
+		if err := run(ctx, command...); err != nil {
+			return err
 		}
+	}
+	// A start succeeds as soon as there is a process.
+	wake.Sleep(ctx, startTime, nil)
+	if err := run(ctx, "systemctl", "is-active", Name); err != nil {
+		return fmt.Errorf("it has ended at once, and `journalctl -u %s` shows why: %w", Name, err)
+	}
+	return nil
+}
+
+func run(ctx context.Context, command ...string) error {
+	if said, err := exec.CommandContext(ctx, command[0], command[1:]...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(command, " "), err, bytes.TrimSpace(said))
 	}
 	return nil
 }
