@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -100,6 +101,23 @@ func TestAHostAsksForAChallengeWithNoSetTimeOnceItsStreamsAreStalled(t *testing.
 		if late := h.hearsOf(r, working); late > time.Second {
 			t.Errorf("it hears of the challenge after %v", late)
 		}
+	})
+}
+
+// Frozen servers cannot say that they are stalled, and no deadline tells the host that news are due.
+func TestKnownIssueFrozenPathsHideAChallengeWithNoSetTime(t *testing.T) {
+	testmode.Full(t)
+	synctest.Test(t, func(t *testing.T) {
+		r := heldRecord(t, ledgertest.Config{Weights: equalWeights(1)})
+		keepers := newFiveKeepers(r, false)
+		h := r.start(0, honest, keepers.install)
+		time.Sleep(10 * time.Second)
+		for _, k := range keepers.all {
+			k.pipes.frozen.Store(k.calls.Load() > 0)
+		}
+		r.release()
+		late := h.hearsOf(r, func(e *pb.Epoch) bool { return len(e.GetChallenge()) > 0 })
+		knownbug.Want(t, late <= 2*time.Second, "it hears of the challenge after %v", late)
 	})
 }
 
