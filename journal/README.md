@@ -179,6 +179,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | page | decided or measured |
 | --- | --- |
 | [Pushed news](pushed-news.md) | A host hears the epoch from streams, asks two keepers for its standing, and checks nothing afterwards. |
+| [Overdue news](overdue-news.md) | A host asks once a signed deadline has passed, and a server says that it is stalled in place of ending its streams. |
 | [The validator under rules 3](slots-and-lanes.md) | Lanes stay full across claims, keepers alone set the pace, and only the check of a host's own opening is left. |
 | [The validator](validator.md) | How duties are queued, and when a ballot is sent. |
 | [The margin before the seal](seal-margin.md) | A host works until the seal, and times its last two posts by how long its early ones waited. |
