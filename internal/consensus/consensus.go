@@ -144,6 +144,8 @@ type Status struct {
 	// Lagging is true while the keeper does not keep up with the others, applies nothing at all,
 	// or cannot get posts or proofs to them as another can. Its clients are then better off elsewhere.
 	Lagging bool
+	// OverRation is true while the keeper must take no more posts, or the others would drop its proposals.
+	OverRation bool
 	// PleadedAt is the record time since which this keeper has waited for another's proposal that the leader has left out, or zero.
 	PleadedAt int64
 	Disk      DiskEnd

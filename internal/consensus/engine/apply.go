@@ -91,7 +91,7 @@ func (n *Node) Applied(t Task) {
 	for _, id := range a.wanted.All() {
 		n.link(id)
 	}
-	n.pool.refilled += usefulRefill * int64(t.result.useful)
+	n.refills.applied(t.result.useful)
 	n.pace.NoteApplied(t.index)
 	n.compactIfSealed()
 }

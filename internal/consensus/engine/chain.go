@@ -55,10 +55,17 @@ func (l Link) After(parent voting.Point) voting.Point {
 	return voting.Point{Index: parent.Index + 1, Hash: voting.Digest(frame.Sum())}
 }
 
-// cost is about what the entry takes on a disk.
-func (l Link) cost() int64 {
-	const overhead = 64
-	return int64(l.Size) + overhead
+// fitsKind reports whether the item has a size that its kind may have. The decoder does not ask
+// this, since a block that has a certificate must be taken even if its signers did not check.
+func (l Link) fitsKind() bool {
+	switch l.Kind {
+	case Rejoin:
+		return l.Size == rejoinBytes
+	case Closing:
+		return l.Size <= maxClosingBytes
+	default:
+		return true
+	}
 }
 
 // step is a link in its place.

@@ -13,6 +13,8 @@ import (
 const (
 	maxAskedItems  = 1024
 	maxAnswerLinks = 16 << 10
+	// linkBytes is about what a link takes in a message.
+	linkBytes = 64
 	// An answer takes no further item once it has answerBytes.
 	answerBytes = 4 << 20
 	// maxFetchedBytes is well over the most that is uncommitted.
@@ -50,7 +52,7 @@ type fetching struct {
 	proof               voting.Certificate
 	// items have come outside the pool, and are not in the chain yet.
 	items map[voting.Digest]Item
-	bytes int
+	bytes int64
 
 	// ask is the last that was sent, to source at askedTick. It is open until it is answered or given up.
 	ask       Ask
@@ -75,15 +77,17 @@ func (f *fetching) keep(item Item) {
 	}
 	f.release(item.digest)
 	f.items[item.digest] = item
-	f.bytes += len(item.Data)
+	f.bytes += item.cost()
 }
 
 func (f *fetching) release(digest voting.Digest) {
-	f.bytes -= len(f.items[digest].Data)
-	delete(f.items, digest)
+	if item, found := f.items[digest]; found {
+		f.bytes -= item.cost()
+		delete(f.items, digest)
+	}
 }
 
-// findItem looks in the pool, among the fetched items and in the log.
+// findItem looks in the pool, in the log, among the fetched items and in the waiting offers.
 func (n *Node) findItem(digest voting.Digest) (Item, bool) {
 	if p := n.pool.byHash[digest]; p != nil {
 		return p.Item, true
@@ -91,8 +95,15 @@ func (n *Node) findItem(digest voting.Digest) (Item, bool) {
 	if index := n.chain.where[digest]; index != 0 {
 		return Item{n.chain.at(index).Kind, n.dataAt(index), digest}, true
 	}
-	item, found := n.fetching.items[digest]
-	return item, found
+	if item, found := n.fetching.items[digest]; found {
+		return item, true
+	}
+	for _, o := range n.view.waiting {
+		if o.closing.Kind == Closing && o.closing.digest == digest {
+			return o.closing, true
+		}
+	}
+	return Item{}, false
 }
 
 // isAtHand reports whether the node has a link's item, and it is as the link says.
@@ -406,7 +417,7 @@ func (n *Node) takeAsk(from *link, m *Ask) {
 	}
 	end := m.Through.Index
 	after := max(m.After, n.chain.base(), end-min(end, maxAnswerLinks))
-	if m.After < end && n.chain.holds(m.Through) && n.mayServe(from, int(end-after)*int(Link{}.cost())) {
+	if m.After < end && n.chain.holds(m.Through) && n.mayServe(from, int(end-after)*linkBytes) {
 		answer.Parent = n.chain.at(after).point
 		for index := after + 1; index <= end; index++ {
 			answer.Links = append(answer.Links, n.chain.at(index).Link)

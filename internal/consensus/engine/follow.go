@@ -21,6 +21,8 @@ const (
 type offer struct {
 	Offer
 	stretch
+	// closing is the item that the offer brought, if any. It goes when the offer does.
+	closing  Item
 	checked  voting.Checked
 	earliest recordtime.Reading
 	cameTick int64
@@ -52,14 +54,16 @@ func (n *Node) takeOffer(from *link, m *Offer) {
 	}
 	o.checked, o.isResent = checked, from.beat.Offered >= vote.Block.Index
 	n.compareOffer(checked)
-	if len(m.Closing) > 0 {
-		n.fetching.keep(NewItem(Closing, m.Closing))
+	if last := m.Links[len(m.Links)-1]; last.Kind == Closing && NewItem(Closing, m.Closing).digest == last.Item {
+		o.closing = Item{Closing, m.Closing, last.Item}
 	}
 	v.waiting = append(latest(v.waiting), o)
 }
 
 // latest makes room for one more offer.
-func latest(offers []*offer) []*offer { return offers[max(len(offers)+1-maxOffers, 0):] }
+func latest(offers []*offer) []*offer {
+	return slices.Delete(offers, 0, max(len(offers)+1-maxOffers, 0))
+}
 
 // offerAfter returns the first waiting offer that follows a point, or nil.
 func (v *view) offerAfter(parent voting.Point) *offer {
@@ -107,6 +111,9 @@ func (n *Node) takeBlocks() {
 		if v.refusal != "" || !n.chain.holds(o.Parent) || n.countAtHand(o.stretch) < len(o.steps) || !n.mayClose(o) || !n.chargeLeader(o) {
 			return
 		}
+		if o.closing.Kind == Closing {
+			n.fetching.keep(o.closing) // until it is stored
+		}
 		v.waiting = slices.Delete(v.waiting, i, i+1)
 		n.storeBlock(o)
 	}
@@ -153,8 +160,8 @@ func isWellFormed(o *offer) bool {
 	if last.Kind == Closing {
 		body = Rejoin
 	}
-	misfit := func(l Link) bool { return l.Kind != body || l.Stamp != last.Stamp || l.EndsBlock }
-	if last.Kind == Rejoin || !last.EndsBlock || slices.ContainsFunc(o.Links[:len(o.Links)-1], misfit) {
+	misfit := func(l Link) bool { return l.Kind != body || !l.fitsKind() || l.Stamp != last.Stamp || l.EndsBlock }
+	if last.Kind == Rejoin || !last.EndsBlock || !last.fitsKind() || slices.ContainsFunc(o.Links[:len(o.Links)-1], misfit) {
 		return false
 	}
 	return o.cost() <= 2*consensus.MaxProposal
@@ -174,13 +181,4 @@ func (n *Node) believes(stamp int64) bool {
 	n.trustedStamp = true
 	n.time.Trust(certified.Stamp)
 	return n.time.Believes(stamp)
-}
-
-// chargeLeader holds a leader to all keepers' rations together, and to twice the pace at which a sound one closes generations.
-func (n *Node) chargeLeader(o *offer) bool {
-	leader := n.link(n.viewLeader())
-	if o.Links[len(o.Links)-1].Kind == Closing {
-		return leader.closed.take(n.ticks, closingBurstTicks, closingTicks/2)
-	}
-	return leader.offered.take(n.pool.refilled, rationBytes, o.cost()/int64(len(n.roster()))) // guard: leaders-ration
 }

@@ -75,6 +75,10 @@ func (n *Node) nextBatches() (items []Item, stamp int64) {
 	if !agreed || n.ticks-n.view.enteredTick <= liveTicks && n.time.MayLearnCount() { // guard: stamp-by-agreed-time
 		return nil, 0
 	}
+	if !n.chargeBlock() { // guard: block-has-a-payer
+		n.pool.changed = false
+		return nil, 0
+	}
 	stamp, first := n.time.NextStamp(now)
 	n.beatsDue = n.beatsDue || first
 	return items, stamp

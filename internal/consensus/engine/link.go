@@ -42,7 +42,7 @@ type link struct {
 // reputation is what a node remembers of another keeper, whichever run of it.
 type reputation struct {
 	// These are its rations of the log: as a proposer, for what this node passes on for it, and as a leader.
-	submitted, passedOn, offered allowance
+	submitted, passedOn, offered ration
 	// served is its ration of answers, and closed of closing blocks.
 	served, closed allowance
 	// What it has in the pool.
@@ -57,19 +57,6 @@ type reputation struct {
 	// It counts as deposed before deposedUntil.
 	deposedUntil       int64
 	signedTwoHistories bool
-}
-
-// allowance is a bucket that refills as some counter rises. It holds the count at which it is full again.
-type allowance int64
-
-// take spends from the bucket, unless too little is left.
-func (a *allowance) take(now, size, cost int64) bool {
-	full := max(int64(*a), now) + cost
-	if full-now > size {
-		return false
-	}
-	*a = allowance(full)
-	return true
 }
 
 func (n *Node) link(id uint64) *link {

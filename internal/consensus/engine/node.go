@@ -119,6 +119,7 @@ type Node struct {
 	view      view
 	patience  patience
 	pool      pool
+	refills   refills
 	fetching  fetching
 	closings  closings
 	applying  applying
@@ -223,7 +224,8 @@ func (n *Node) Tick() {
 	}
 	n.ticks++
 	n.self.heardTick = n.ticks
-	n.pool.refilled += refillBytes
+	n.refills.tick()
+	n.pool.changed = true // a batch may have waited for the refill
 	if n.ticks%second == 0 {
 		n.time.FollowLeader()
 		copy(n.readings[:], n.readings[1:])

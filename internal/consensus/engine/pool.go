@@ -12,20 +12,8 @@ import (
 
 // Every keeper holds every item from when it comes until it is committed. So a block need only name its
 // batches, a new leader has them all, and each keeper can tell when one is left out.
-//
-// Each keeper has a ration of the log, so that none can fill the others' disks. Rations refill with the
-// useful part of the log, so they grow with the network. See journal/bugs/88c-one-keeper-filled-disks.md.
 
 const (
-	// rationBytes is four times the posts that a keeper has under way.
-	rationBytes = 64 << 20
-	// Each tick refills a ration by refillBytes, for what a keeper says of itself.
-	refillBytes = 8 << 10 / second
-	// Each useful byte refills it by usefulRefill, since any keeper may have been given the same post, and have repeated it.
-	usefulRefill = 2
-	// What a keeper passes on counts passOnWeight times, so that it leaves that keeper half of its own ration.
-	passOnWeight = 2
-
 	// One keeper's items in the pool are bounded by these.
 	maxPendingBytes   = 128 << 20
 	maxPendingItems   = 8192
@@ -60,7 +48,9 @@ func (l load) hasRoom(item Item) bool {
 // pending is an item in the pool.
 type pending struct {
 	Item
-	from *link
+	// from was charged so much for it.
+	from    *link
+	charged int64
 	// It has waited since waits: its arrival, or the last reminder.
 	waits moment
 	// From the first reminder on: when that was, also in record time.
@@ -84,8 +74,6 @@ type pool struct {
 	changed bool
 	// toldHoldings is set while the others were last told of some large item.
 	toldHoldings bool
-	// refilled counts the bytes by which each ration has been refilled.
-	refilled int64
 }
 
 func (n *Node) addPending(from *link, item Item) {
@@ -93,7 +81,7 @@ func (n *Node) addPending(from *link, item Item) {
 	if p.byHash == nil {
 		p.byHash = map[voting.Digest]*pending{}
 	}
-	entry := &pending{Item: item, from: from, waits: n.moment()}
+	entry := &pending{Item: item, from: from, charged: n.proposersCost(from, item), waits: n.moment()}
 	p.items, p.byHash[item.digest], p.changed = append(p.items, entry), entry, true
 	if leader := n.link(n.viewLeader()); !item.isLarge() {
 		entry.spread = new(n.moment())
@@ -164,7 +152,7 @@ func (n *Node) submit(item Item) error {
 	if !n.lacks(item.digest, n.applying.applied) {
 		return nil
 	}
-	if !n.self.pending.hasRoom(item) {
+	if !n.self.pending.hasRoom(item) || !n.chargeProposer(n.self, item) {
 		return consensus.ErrOverloaded
 	}
 	n.addPending(n.self, item)
@@ -174,15 +162,11 @@ func (n *Node) submit(item Item) error {
 
 func (n *Node) takeSubmit(from *link, m *Submit) {
 	item := m.Item
-	wellFormed := item.Kind == Batch || item.Kind == Rejoin && len(item.Data) == rejoinBytes
+	wellFormed := item.Kind != Closing && item.Link(0, false).fitsKind()
 	if !wellFormed || !n.isMember(from.id) || !n.lacks(item.digest, m.After) || !from.pending.hasRoom(item) {
 		return
 	}
-	cost := item.Link(0, false).cost()
-	if from.id == n.viewLeader() {
-		cost /= int64(len(n.roster())) // it passes on for every keeper
-	}
-	if from.submitted.take(n.pool.refilled, rationBytes, cost) { // guard: proposers-ration
+	if n.chargeProposer(from, item) { // guard: proposers-ration
 		n.addPending(from, item)
 	} else {
 		n.warnOf(from, "dropped proposals of a keeper that has used up its ration of the log")
@@ -203,7 +187,7 @@ func (n *Node) unlogged(kind ItemKind) (items []Item) {
 			break
 		}
 		if p.Kind == kind {
-			items, room = append(items, p.Item), room-p.Link(0, false).cost()
+			items, room = append(items, p.Item), room-p.cost()
 		}
 	}
 	return items
@@ -261,6 +245,9 @@ func (n *Node) isReminderDue(p *pending) bool {
 func (n *Node) noteReminder(p *pending) bool {
 	p.waits = n.moment()
 	if p.reminded != nil && n.isOverdue(p.dueSince(), abandonTicks) {
+		if !n.isTaken(p.Item) {
+			n.refund(p)
+		}
 		n.pool.drop(p.digest)
 		return false
 	}
@@ -268,7 +255,7 @@ func (n *Node) noteReminder(p *pending) bool {
 		return true
 	}
 	passesOn := p.from != n.self && !n.isTaken(p.Item)
-	if passesOn && !p.from.passedOn.take(n.pool.refilled, rationBytes, passOnWeight*p.Link(0, false).cost()) {
+	if passesOn && !n.chargePassedOn(p) {
 		n.pool.drop(p.digest)
 		return false
 	}

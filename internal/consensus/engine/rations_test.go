@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/voting"
 )
 
@@ -22,8 +24,10 @@ func junk(name string, size int) Item {
 func nearlyUseUpRations(keepers ...*keeper) {
 	for _, k := range keepers {
 		for _, l := range k.links {
-			spent := allowance(k.pool.refilled + rationBytes - leftBytes)
-			l.submitted, l.offered, l.passedOn = spent, spent, spent
+			spent := allowance(k.refills.bytes + rationBytes - leftBytes)
+			if l != k.self {
+				l.submitted.bytes, l.offered.bytes, l.passedOn.bytes = spent, spent, spent
+			}
 		}
 	}
 }
@@ -102,11 +106,7 @@ func TestHeartbeatsWaitForNoBatchThatAMajorityLacks(t *testing.T) {
 // floodAsLeader has the leader offer junk, without asking who holds it.
 func (c *cluster) floodAsLeader(leader *keeper, count int) {
 	for i := range count {
-		item := junk(fmt.Sprint(i), junkBytes)
-		draft, _ := leader.draft(voting.Statement{Kind: voting.Offer, View: leader.state.View, After: leader.state.Tip.Index})
-		leader.fetching.keep(item)
-		leader.offer(draft, []Item{item}, leader.Now())
-		c.flush(leader)
+		c.offerAsLeader(leader, leader.Now(), junk(fmt.Sprint(i), junkBytes))
 	}
 }
 
@@ -174,4 +174,155 @@ func TestABacklogUsesUpNoRation(t *testing.T) {
 			t.Errorf("%s: keeper %d has %d bytes, and %+v", name, s.ID, junkBytesOn(behind[0]), s)
 		}
 	}
+}
+
+// leaveBlocks leaves each keeper so many blocks of its own, and as many as a leader.
+func leaveBlocks(count int64, keepers ...*keeper) {
+	for _, k := range keepers {
+		for _, l := range k.links {
+			spent := allowance(k.refills.blocks + (rationBlocks-count)*blockPrice)
+			l.submitted.blocks, l.offered.blocks, l.passedOn.blocks = spent, spent, spent
+		}
+	}
+}
+
+func (c *cluster) offerAsLeader(leader *keeper, stamp int64, items ...Item) {
+	for _, item := range items {
+		leader.fetching.keep(item)
+	}
+	draft, _ := leader.draft(voting.Statement{Kind: voting.Offer, View: leader.state.View, After: leader.state.Tip.Index})
+	leader.offer(draft, items, stamp)
+	c.flush(leader)
+}
+
+func TestAClosingBlockIsChargedToItsLeader(t *testing.T) {
+	for name, try := range map[string]struct {
+		rejoins, size int
+		isSpent, want bool
+	}{
+		"true rejoins":                   {maxBlockLinks - 1, rejoinBytes, false, true},
+		"true rejoins beyond the ration": {maxBlockLinks - 1, rejoinBytes, true, false},
+		"a long rejoin":                  {1, rejoinBytes + 1, false, false},
+	} {
+		c := started(t, 3)
+		c.run(3000)
+		leader, sound := c.leader(), c.followers()[0]
+		for _, k := range c.followers() {
+			if try.isSpent {
+				k.link(leader.id).offered.bytes = allowance(k.refills.bytes + rationBytes)
+			}
+		}
+		var items []Item
+		for i := range try.rejoins {
+			items = append(items, NewItem(Rejoin, fmt.Appendf(nil, "%0*d", try.size, i)))
+		}
+		c.offerAsLeader(leader, leader.chain.last().Stamp, append(items, NewItem(Closing, EncodeClosing(c.founded, leader.id)))...)
+		c.run(1000)
+		if stored := sound.chain.where[items[0].digest] != 0; stored != try.want {
+			t.Errorf("a follower has stored a closing block with %s: %v", name, stored)
+		}
+	}
+}
+
+func TestTinyBatchesWaitForABlockAndDelayNoOther(t *testing.T) {
+	const left, floodMs = 50, 10_000
+	for _, skipsLeader := range []bool{false, true} {
+		c := started(t, 4)
+		leader, liar, sound := c.leader(), c.followers()[0], c.followers()[1]
+		leaveBlocks(left, c.up()...)
+		before, term := sound.chain.last().blocks, sound.term()
+		for i := range floodMs / tickMs {
+			submit := &Submit{Item: junk(fmt.Sprint(i), 15)}
+			c.tell(liar, sound, submit)
+			if !skipsLeader {
+				c.tell(liar, leader, submit)
+			}
+			c.run(tickMs)
+		}
+		// What the sound follower passes on is half a ration more.
+		if blocks, bound := sound.chain.last().blocks-before, (left+floodMs/tickMs/blockTicks)*3/2; blocks > bound {
+			t.Errorf("a follower has stored %d blocks, where the liar had %d", blocks, bound)
+		}
+		for range left / 4 {
+			c.commit(sound, blockTicks*tickMs-tickMs)
+		}
+		c.run(5000)
+		if sound.term() != term {
+			t.Error("the leader was replaced")
+		}
+	}
+}
+
+// A leader of version 7 makes a block of every batch. Heartbeats must not use its ration up, in a hold or in short epochs.
+func TestALeaderThatHoldsNothingBackKeepsItsOffice(t *testing.T) {
+	for name, afterBlock := range map[string]func(c *cluster, block int){
+		"a heartbeat a second from each": func(c *cluster, _ int) { c.run(1000 / 4) },
+		"lone posts": func(c *cluster, _ int) {
+			c.run(10)
+			for _, k := range c.up() {
+				k.refills.applied(100)
+			}
+		},
+		"short epochs": func(c *cluster, block int) {
+			c.run(10)
+			if block == 20 {
+				c.run(300)
+				c.compact()
+			}
+		},
+	} {
+		c := started(t, 4)
+		leader := c.leader()
+		leaveBlocks(10, c.followers()...)
+		for i := range 100 {
+			c.offerAsLeader(leader, leader.Now(), junk(fmt.Sprint(i), 15))
+			afterBlock(c, i)
+		}
+		c.commit(c.followers()[0], 1000)
+		if c.leader() != leader {
+			t.Errorf("with %s, the leader was replaced", name)
+		}
+	}
+}
+
+func TestAKeeperRefusesWhatTheOthersWouldDrop(t *testing.T) {
+	c := started(t, 3)
+	leader, sound := c.leader(), c.followers()[0]
+	spend := func(bytes int64) {
+		for _, k := range c.up() {
+			k.link(sound.id).submitted.bytes = allowance(k.refills.bytes + bytes)
+		}
+	}
+	spend(postsBytes - junkBytes)
+	if sound.Status().OverRation {
+		t.Error("it refuses posts too soon")
+	}
+	c.propose(sound, string(junk("post", junkBytes).Data))
+	if !sound.Status().OverRation {
+		t.Error("it takes posts beyond its part of the ration")
+	}
+	spend(ownBytes - junkBytes/2)
+	if err := sound.Propose(junk("one more", junkBytes).Data); !errors.Is(err, consensus.ErrOverloaded) {
+		t.Errorf("a batch beyond the ration got %v", err)
+	}
+	c.commit(sound, 1000) // a heartbeat still fits
+	if len(leader.link(sound.id).warnTicks) > 0 {
+		t.Errorf("the leader has warned of %v", leader.link(sound.id).warnTicks)
+	}
+}
+
+func TestABatchThatIsGivenUpCostsNoRation(t *testing.T) {
+	c := started(t, 5)
+	sound := c.followers()[0]
+	c.filter = func(m *Message) bool { return !is[*Submit](m.Body) }
+	c.propose(sound, string(junk("lost", 4*junkBytes).Data))
+	c.await("it is given up", 30_000, func() bool { return len(sound.pool.items) == 0 })
+	if spent := sound.self.submitted.bytes.spent(sound.refills.bytes); spent > 0 {
+		t.Errorf("it has cost %d bytes", spent)
+	}
+}
+
+func is[T Body](body Body) bool {
+	_, is := body.(T)
+	return is
 }

@@ -249,7 +249,7 @@ func (r *Runner) with(input func(*Node)) {
 	}
 	r.commit.Store(n.committed)
 	r.applied.Store(n.applying.applied)
-	if s := &r.published.Load().status; s.Leader != n.Leader() || s.Term != n.term() || s.Recovering != n.isRecovering() {
+	if s := &r.published.Load().status; s.Leader != n.Leader() || s.Term != n.term() || s.Recovering != n.isRecovering() || s.OverRation != n.isOverRation() {
 		r.publish()
 	}
 	r.writes.Push(out.Writes...)
@@ -313,7 +313,7 @@ func (r *Runner) Propose(data []byte) error {
 	}
 	r.inputs.Push(func(n *Node) {
 		r.queuedBytes.Add(-size)
-		_ = n.submit(item) // a full pool is like a lost message
+		_ = n.submit(item) // a full pool or a spent ration is like a lost message
 	})
 	return nil
 }

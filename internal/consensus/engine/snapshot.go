@@ -146,6 +146,7 @@ func (n *Node) compactIfSealed() {
 		}
 	}
 	n.chain.dropBefore(through)
+	n.refills.snapshot()
 	n.eras = n.eras[n.eraAfter(through):]
 	n.persist(Write{compact: s.next, through: through})
 	s.stored, s.storedSeals, s.state, s.next = s.index, s.next.Seals, nil, nil
@@ -324,6 +325,7 @@ func (n *Node) install(s *Snapshot) {
 	}
 	n.startAt(s)
 	n.pool.clear()
+	n.refills.snapshot()
 	n.fetching.commit, n.fetching.base, n.fetching.floor = nil, nil, nil
 	n.fetching.open, n.fetching.failures, n.fetching.source = false, failures{}, n.snapshots.source // a faulty keeper may be dripping its answer to the last ask
 	if isLater {                                                                                    // guard: snapshot-keeps-state

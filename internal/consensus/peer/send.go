@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/support/wake"
 )
@@ -21,23 +23,30 @@ const (
 	lastRetry  = 200 * time.Millisecond
 )
 
-// warnEvery repeats the reason for an outage, which may change while it lasts.
-const warnEvery = time.Minute
+const (
+	// warnEvery repeats the reason for an outage, which may change while it lasts.
+	warnEvery = time.Minute
+	// A lane logs so many changes at once, and then one in warnEvery, since a faulty keeper can hang up without end.
+	loggedChanges = 20
+)
 
 // runLane keeps one lane connected until the member is removed.
 func (t *Transport) runLane(m *member, q *queue) {
 	log := t.config.Logger.With("peer", m.id, "lane", q.kind.protocol)
+	lines := rate.NewLimiter(rate.Every(warnEvery), loggedChanges)
 	var warned time.Time
 	for pauses := retry.Doubling(firstRetry, lastRetry); m.ctx.Err() == nil; {
 		conn, err := t.connect(m, q.kind)
 		if err == nil {
-			if q.setDown(false) {
+			wasDown := q.setDown(false)
+			if wasDown && lines.Allow() {
 				log.Info("peer reached")
 			}
 			pauses.Reset()
 			err = t.hold(m, conn, q)
 		}
-		if m.ctx.Err() == nil && (q.setDown(true) || time.Since(warned) > warnEvery) {
+		wasUp := q.setDown(true)
+		if m.ctx.Err() == nil && (wasUp || time.Since(warned) > warnEvery) && lines.Allow() {
 			log.Warn("peer unreachable", "error", err)
 			warned = time.Now()
 		}

@@ -302,6 +302,11 @@ func (c *Core) Submit(command ledger.Verified, done func(ledger.Result)) {
 		done(ledger.Result{Err: err})
 		return
 	}
+	if c.pulse.overload.overRation.Load() {
+		c.Refused()
+		done(ledger.Result{Err: errOverRation})
+		return
+	}
 	done = c.pulse.follow(done)
 	if command.Command().GetOpening() != nil {
 		c.openings.add(opening{command, done})

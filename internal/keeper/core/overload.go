@@ -14,8 +14,14 @@ const (
 	overloadWindows = 2
 )
 
-// overload decides whether a full queue breaks the keeper's service. All but refused belongs to Step.
+var errOverRation = &pb.Refusal{
+	Reason: pb.Reason_REASON_OVERLOADED, RetryAfterMs: RetryWhenFull.Milliseconds(), Message: "this keeper has used up its ration of the log",
+}
+
+// overload decides whether a full queue breaks the keeper's service. All but the atomic values belong to Step.
 type overload struct {
+	// overRation is as in the replica's status at the last Step.
+	overRation atomic.Bool
 	// refused is set when a known host's post finds no room. The keeper is then full until fullUntil.
 	refused   atomic.Bool
 	fullUntil time.Duration

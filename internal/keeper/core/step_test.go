@@ -58,3 +58,17 @@ func TestAShareThatReachesTheLogDamagedIsReportedAndSentAgain(t *testing.T) {
 		t.Errorf("it made %d reports, and the epoch is in %v", reports, phase)
 	}
 }
+
+func TestAKeeperThatIsOverItsRationRefusesPosts(t *testing.T) {
+	r := newRecord(t)
+	k, host := r.newCore(memdisk.New()), r.net.Hosts[0]
+	claim := get(ledger.NewVerifier(r.net.Network).Verify(host.ClaimCommand(host.Work(256, 256))))
+	for _, isOver := range []bool{true, false} {
+		get(k.Step(core.Moment{Status: consensus.Status{Leader: 2, OverRation: isOver}}, func([]byte) error { return nil }))
+		var refusal error
+		k.Submit(claim, func(result ledger.Result) { refusal = result.Err })
+		if (pb.ReasonOf(refusal) == pb.Reason_REASON_OVERLOADED) != isOver {
+			t.Errorf("over its ration: %v; the post got %v", isOver, refusal)
+		}
+	}
+}

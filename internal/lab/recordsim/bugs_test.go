@@ -167,7 +167,8 @@ var bugs = []bug{
 	always("closing-buys-no-time"),
 	swap("closing-restores-no-leader", "$a != $b", "false"),
 	always("proposers-ration"),
-	always("leaders-ration"),
+	never("leaders-ration"),
+	never("block-has-a-payer"),
 
 	// Evidence.
 	never("old-disk-is-no-liar"),
@@ -204,6 +205,7 @@ var scripts = map[string]string{
 	"block-stamp-ahead":          "TestALeaderThatStampsAheadIsDeposedAndStaysOut",
 	"block-stamp-falls":          "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",
 	"block-stamp-is-old":         "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",
+	"block-has-a-payer":          "TestTinyBatchesWaitForABlockAndDelayNoOther",
 	"leaders-ration":             "TestALeaderFillsNoDiskAndIsDeposed",
 	"proposers-ration":           "TestAFollowerFillsNoDisk",
 	"remind-all":                 "TestAProposalThatReachesNobodyIsSentAgain",
@@ -259,6 +261,7 @@ var firstSeeds = map[string]int{
 var unitTested = map[string]string{
 	"store-in-view": "voting", "lock-in-view": "voting", "lock-rises": "voting",
 	"one-base-a-view": "voting", "seal-is-a-members": "engine", "leaders-ration": "engine", "proposers-ration": "engine",
+	"block-has-a-payer": "engine",
 }
 
 // harmless are the guards whose removal changes nothing, and why.

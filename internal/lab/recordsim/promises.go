@@ -201,11 +201,9 @@ func (w *world) checkHeld(k *keeper, g *generation, v voting.Vote) {
 	if s.Generation.Root != g.Root || s.View != v.View || v.Block == g.Root || !w.witness.extends(v.Block, s.CommitHead().Point) {
 		return
 	}
-	if w.snapshotRulesOut(k, g, v.Block) {
-		return
-	}
 	wasOffered := w.witness.blocks[v.Block] != nil || g.LeaderOf(v.View) == k.id || len(g.Roster) == 1
-	w.expect(wasOffered && k.lastStored() >= v.Block.Index && w.witness.extends(s.Tip, v.Block), KeptWord, func() string {
+	isHeld := wasOffered && k.lastStored() >= v.Block.Index && w.witness.extends(s.Tip, v.Block)
+	w.expect(isHeld || w.snapshotRulesOut(k, g, v.Block), KeptWord, func() string {
 		return fmt.Sprintf("%v votes for entry %d, which it does not hold", k, v.Block.Index)
 	})
 }
