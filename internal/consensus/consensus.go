@@ -73,6 +73,10 @@ type Config struct {
 	// Send carries a message to another keeper's Deliver, or drops it. It
 	// must not block. It may keep data, but not modify it.
 	Send func(to uint64, data []byte, urgent bool)
+	// Busy, if set, reports whether much that is not urgent has yet to reach a keeper. It must not block.
+	Busy func(to uint64) bool
+	// Thin, if set, reports whether the links to most keepers have lately been too thin for what was sent. It must not block.
+	Thin func() bool
 	// ProofsStalled, if set, reports whether too few keepers answer for this one to store a proof. It must not block.
 	ProofsStalled func() bool
 	// LaterVoters, if set, gives those of a roster that the operator has signed and the Machine has yet to reach, or nil. It must not block.
@@ -146,6 +150,8 @@ type Status struct {
 	Lagging bool
 	// OverRation is true while the keeper must take no more posts, or the others would drop its proposals.
 	OverRation bool
+	// ThinLinks is what Config.Thin last said.
+	ThinLinks bool
 	// PleadedAt is the record time since which this keeper has waited for another's proposal that the leader has left out, or zero.
 	PleadedAt int64
 	Disk      DiskEnd

@@ -305,6 +305,8 @@ func (k *Keeper) openRecord(data *setup.Data) (err error) {
 	k.replica, err = k.config.newReplica(consensus.Config{
 		ID: k.ID(), Members: members.Named(k.ID(), k.config.Network, k.config.Keys), Log: data.Log, Machine: machine{k}, Data: k.config.Data, Floor: floor,
 		Send: func(to uint64, message []byte, urgent bool) { k.peers.Send(to, message, urgent) },
+		Busy: func(to uint64) bool { return k.peers.Busy(to) },
+		Thin: func() bool { return k.peers.Thin() },
 		Keys: replicaKeys{k}, ReadAhead: k.core.ReadAhead, ProofsStalled: k.proofs.Stalled, Clock: k.config.Clock, Logger: k.log,
 		Forkers: k.evidence.Named(evidence.TwoHistories), OnFork: k.reportFork,
 		FoundedOnRaft: setup.FoundedOnRaft(k.config.Genesis), RaftHasEnded: k.core.HasLeftRaft,

@@ -47,6 +47,8 @@ type Bulletins struct {
 
 	mu     sync.Mutex
 	nonces *nonceBatch
+	// rounds has a value for each batch that keepers are asked to sign. It is made with the first.
+	rounds chan struct{}
 }
 
 // Register adds the service to a server, also in frames. It must be called before Run.
@@ -181,6 +183,9 @@ func (b *Bulletins) ReadClocks(ctx context.Context, r *pb.ReadClocksRequest) (*p
 func (b *Bulletins) addNonce(leaf merkle.Hash) (_ *nonceBatch, position int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.rounds == nil {
+		b.rounds = make(chan struct{}, bulletins.MostRounds)
+	}
 	if b.nonces == nil || len(b.nonces.leaves) == mostNonces {
 		batch := &nonceBatch{done: make(chan struct{})}
 		b.nonces = batch
@@ -190,8 +195,11 @@ func (b *Bulletins) addNonce(leaf merkle.Hash) (_ *nonceBatch, position int) {
 	return b.nonces, len(b.nonces.leaves) - 1
 }
 
+// haveSigned leaves a batch open until its turn, so that a slow link gets fewer and fuller rounds.
 func (b *Bulletins) haveSigned(batch *nonceBatch) {
 	defer close(batch.done)
+	b.rounds <- struct{}{}
+	defer func() { <-b.rounds }()
 	b.mu.Lock()
 	if b.nonces == batch {
 		b.nonces = nil

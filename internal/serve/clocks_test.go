@@ -8,16 +8,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
 
 // Hosts ask for the time once bulletins are late. Each round that waits on a full link takes a connection of its own, which fills it more.
-func TestKnownIssueRoundsOfClocksPileUpOnAFullLink(t *testing.T) {
+func TestRoundsOfClocksDoNotPileUpOnAFullLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var waiting atomic.Int32
+		var waiting, asked atomic.Int32
 		overFullLink := func(ctx context.Context, _ *pb.SignClockRequest) (*pb.SignClockResponse, error) {
+			asked.Add(1)
 			waiting.Add(1)
 			defer waiting.Add(-1)
 			<-ctx.Done()
@@ -35,7 +35,12 @@ func TestKnownIssueRoundsOfClocksPileUpOnAFullLink(t *testing.T) {
 			})
 			time.Sleep(nonceGap + time.Millisecond)
 		}
-		knownbug.Want(t, waiting.Load() <= 2, "%d requests wait for one keeper", waiting.Load())
+		if waiting.Load() > 2 {
+			t.Errorf("%d requests wait for one keeper", waiting.Load())
+		}
 		hosts.Wait()
+		if asked.Load() > 3 {
+			t.Errorf("the hosts that waited shared no round, and the keeper was asked %d times", asked.Load())
+		}
 	})
 }

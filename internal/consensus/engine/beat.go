@@ -8,6 +8,8 @@ import (
 
 const (
 	beatTicks = 2
+	// Over thin links, only one beat in thinBeats repeats votes and certificates, which are most of its bytes.
+	thinBeats = 4
 	// A beat is late if its round trip, or the gap before it, is over hitchMs.
 	hitchMs = 300
 	// A beat that is up to overtakenMs older than the last is dropped. With no bound, one false clock reading would shut out all later beats.
@@ -34,11 +36,18 @@ func (n *Node) sendBeat(to *link) {
 	if shared := n.chain.at(min(n.committed, to.beat.Committed)); shared != nil {
 		b.Shared = shared.point
 	}
-	if n.isFilled() {
+	if n.isFilled() && !n.sparesRepeats(to) {
 		b.Votes = n.repeatedVotes()
 		n.addProofs(b, to)
 	}
 	n.send(to, b)
+}
+
+// sparesRepeats holds only while both keepers work in one view, where each gets the votes themselves.
+func (n *Node) sparesRepeats(to *link) bool {
+	s, theirs := &n.state, &to.beat
+	worksAlong := s.Begun && theirs.Begun && theirs.Generation == s.Generation.Number && theirs.View == s.View
+	return n.isThin && worksAlong && n.self.complaint == nil && !n.disputes(to) && n.ticks/beatTicks%thinBeats != 0
 }
 
 // addProofs gives a keeper the certificates that its last beat lacked.

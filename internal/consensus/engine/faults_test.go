@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -392,4 +393,93 @@ func TestAnEmptyDiskRejoinsThoughItHearsOnlyAsManyAsMakeAMajorityWithIt(t *testi
 	c.start(emptied.id)
 	c.settle()
 	c.commit(emptied, 1000)
+}
+
+// Each answer has 4 MiB, and takes a round trip of 400 ms.
+func TestABacklogIsFetchedBySeveralAsksAtOnce(t *testing.T) {
+	testmode.Full(t)
+	const answers = 16
+	c := started(t, 3)
+	behind := c.at(3)
+	c.filter = func(m *Message) bool { return m.From != behind.id && m.To != behind.id }
+	c.run(3000)
+	for i := range answers {
+		c.propose(c.leader(), string(junk(fmt.Sprint(i), answerBytes).Data))
+		c.run(200)
+		for _, k := range c.up() {
+			k.refills.applied(answerBytes)
+		}
+	}
+	c.farMs = 200
+	fetched, beganMs := 0, int64(0)
+	c.filter = func(m *Message) bool {
+		if ask, is := m.Body.(*Ask); is && len(ask.Items) > 0 {
+			beganMs, fetched = cmp.Or(beganMs, c.nowMs), fetched+len(ask.Items)
+		}
+		return !is[*Submit](m.Body)
+	}
+	c.await("the backlog", 30_000, func() bool { return len(behind.machine.entries) == answers })
+	if trips := (c.nowMs - beganMs) / (2 * c.farMs); trips > answers/3 || fetched != answers {
+		t.Errorf("it asked for %d of %d entries, in %d round trips", fetched, answers, trips)
+	}
+}
+
+func TestALargeBatchIsNotSentAgainBehindItself(t *testing.T) {
+	c := started(t, 4)
+	sender, busy, copies := c.followers()[0], true, 0
+	sender.cfg.Busy = func(uint64) bool { return busy }
+	c.filter = func(m *Message) bool {
+		if is[*Submit](m.Body) {
+			copies++
+		}
+		return !busy || !is[*Submit](m.Body)
+	}
+	c.propose(sender, string(junk("large", junkBytes).Data))
+	c.run(10_000)
+	if copies != 3 {
+		t.Errorf("%d copies were sent to 3 keepers", copies)
+	}
+	busy = false // so the copies were lost
+	c.await("it is sent again", 5000, func() bool { return len(sender.machine.entries) == 1 })
+}
+
+func TestAnOfferIsNotSentAgainWhileItIsOnItsWay(t *testing.T) {
+	c := newCluster(t, 4)
+	c.farMs = 200
+	c.start(c.founded...)
+	c.settle()
+	c.run(3000)
+	offers := 0
+	c.filter = func(m *Message) bool {
+		if is[*Offer](m.Body) {
+			offers++
+		}
+		return true
+	}
+	c.commit(c.leader(), 3000)
+	if offers != 3 {
+		t.Errorf("%d offers were sent to 3 keepers", offers)
+	}
+}
+
+func TestOverThinLinksABusyLogSendsFewerBlocksAndRepeats(t *testing.T) {
+	sent := map[bool]int{}
+	for _, isThin := range []bool{false, true} {
+		c := started(t, 6)
+		for _, k := range c.up() {
+			k.cfg.Thin = func() bool { return isThin }
+		}
+		c.filter = func(m *Message) bool {
+			sent[isThin] += len(m.Encode())
+			return true
+		}
+		for range 60 {
+			c.propose(c.at(1), "")
+			c.run(tickMs)
+		}
+		c.commit(c.at(2), 500)
+	}
+	if sent[true] > sent[false]/2 {
+		t.Errorf("keepers sent %d bytes over thin links, and %d over others", sent[true], sent[false])
+	}
 }

@@ -17,6 +17,8 @@ const (
 	linkBytes = 64
 	// An answer takes no further item once it has answerBytes.
 	answerBytes = 4 << 20
+	// maxAhead asks may follow the open one. They fill 3 Gbit/s at a round trip of 80 ms.
+	maxAhead = 7
 	// maxFetchedBytes is well over the most that is uncommitted.
 	maxFetchedBytes = 8 * windowBytes
 	// graceTicks is how long an item that is missing may still be on its way from its keeper.
@@ -54,11 +56,16 @@ type fetching struct {
 	items map[voting.Digest]Item
 	bytes int64
 
-	// ask is the last that was sent, to source at askedTick. It is open until it is answered or given up.
+	// ask is the one that is awaited, of source and since askedTick. It is open until it is answered or given up.
 	ask       Ask
 	open      bool
 	source    uint64
 	askedTick int64
+	// ahead were sent after it to the same keeper. There may be so many as have been answered promptly in a row, so a thin link gets none.
+	ahead  []Ask
+	prompt int
+	// asks counts all that were sent.
+	asks uint64
 	// pick is drawn anew at each failure.
 	failures failures
 	pick     uint64
@@ -194,8 +201,8 @@ func (n *Node) commitThrough(index uint64) {
 // isFetchingWell reports whether the committed chain has lately grown, or had no need to.
 func (n *Node) isFetchingWell() bool { return n.ticks-n.fetching.committedTick <= second }
 
-// nextAsk returns what the node lacks most, if anything, and the size of those items.
-func (n *Node) nextAsk() (ask Ask, size uint64, lacks bool) {
+// nextAsk returns what the node lacks most beside some items, if anything, and the size of that.
+func (n *Node) nextAsk(asked map[voting.Digest]bool) (ask Ask, size uint64, lacks bool) {
 	if p := n.fetching.floor; p != nil && n.trace(p) == untraced {
 		return Ask{After: n.committed, Through: p.parent}, 0, true
 	}
@@ -220,7 +227,7 @@ func (n *Node) nextAsk() (ask Ask, size uint64, lacks bool) {
 				return ask, size, len(ask.Items) > 0
 			}
 			span += st.Size
-			if !n.isAtHand(st.Link) {
+			if !asked[st.Item] && !n.isAtHand(st.Link) {
 				ask.Items, size = append(ask.Items, st.Item), size+st.Size
 			}
 		}
@@ -239,9 +246,9 @@ func (n *Node) tickFetching() {
 	if f.open {
 		n.failAsk()
 	}
-	ask, size, lacks := n.nextAsk()
+	ask, size, lacks := n.nextAsk(nil)
 	if !lacks {
-		f.failures, f.source = failures{}, n.viewLeader()
+		f.failures, f.source, f.prompt = failures{}, n.viewLeader(), 0
 		if f.commit == nil && f.base == nil && len(n.view.waiting) == 0 {
 			f.items, f.bytes = nil, 0
 		}
@@ -317,12 +324,40 @@ func (n *Node) askAgainIfEager() {
 		return
 	}
 	f.eager = false
-	if f.open || f.commit == nil && f.base == nil && f.floor == nil {
+	if f.commit == nil && f.base == nil && f.floor == nil {
 		return
 	}
-	if ask, _, lacks := n.nextAsk(); lacks {
-		n.sendAsk(ask)
+	if !f.open {
+		if ask, _, lacks := n.nextAsk(nil); lacks {
+			n.sendAsk(ask)
+		}
 	}
+	n.askAhead()
+}
+
+// askAhead keeps the source's link full while the node fetches a backlog that is committed.
+func (n *Node) askAhead() {
+	f := &n.fetching
+	for f.open && f.commit != nil && len(f.ahead) < min(f.prompt, maxAhead) {
+		asked := map[voting.Digest]bool{}
+		for _, ask := range append([]Ask{f.ask}, f.ahead...) {
+			for _, digest := range ask.Items {
+				asked[digest] = true
+			}
+		}
+		ask, size, _ := n.nextAsk(asked)
+		if size < answerBytes && len(ask.Items) < maxAskedItems {
+			return // the last few may still be on their way from their keepers
+		}
+		f.ahead = append(f.ahead, n.numberAndSend(n.link(f.source), ask))
+	}
+}
+
+func (n *Node) numberAndSend(to *link, ask Ask) Ask {
+	n.fetching.asks++
+	ask.Number = n.fetching.asks
+	n.send(to, &ask)
+	return ask
 }
 
 func (n *Node) sendAsk(ask Ask) {
@@ -331,9 +366,8 @@ func (n *Node) sendAsk(ask Ask) {
 	if source == nil {
 		return
 	}
-	ask.Number = f.ask.Number + 1
-	f.ask, f.open, f.source, f.askedTick = ask, true, source.id, n.ticks
-	n.send(source, &ask)
+	f.ask, f.ahead = n.numberAndSend(source, ask), nil
+	f.open, f.source, f.askedTick = true, source.id, n.ticks
 }
 
 // firstFrom returns the first other keeper that fits, from an ID onwards and round again, or nil.
@@ -348,7 +382,7 @@ func (n *Node) firstFrom(id uint64, fits func(*link) bool) (first *link) {
 
 func (n *Node) failAsk() {
 	f := &n.fetching
-	f.open, f.pick = false, n.rand.Uint64()
+	f.open, f.pick, f.prompt = false, n.rand.Uint64(), 0
 	f.failures.add(f.askedTick)
 	f.source++ // guard: ask-another
 }
@@ -382,13 +416,31 @@ func (f *fetching) takeLinks(m *Answer) (full bool) {
 
 func (n *Node) takeAnswer(from *link, m *Answer) {
 	f := &n.fetching
+	if i := slices.IndexFunc(f.ahead, func(a Ask) bool { return a.Number == m.Number }); i >= 0 && from.id == f.source {
+		f.takeItems(m.Items, f.ahead[i].Items) // it has overtaken the open one
+		f.ahead = slices.Delete(f.ahead, i, i+1)
+		return
+	}
 	full := f.takeLinks(m) || f.takeItems(m.Items, f.ask.Items)
 	switch {
 	case !f.open || from.id != f.source || m.Number != f.ask.Number:
 	case full:
-		f.open, f.failures, f.eager = false, failures{}, true
+		n.finishAsk()
 	default:
 		n.failAsk()
+	}
+}
+
+// finishAsk follows an answer in full. The next ask that is ahead is awaited from now on.
+func (n *Node) finishAsk() {
+	f := &n.fetching
+	f.prompt++
+	if n.ticks-f.askedTick > second {
+		f.prompt = 0
+	}
+	f.open, f.failures, f.eager = len(f.ahead) > 0, failures{}, true
+	if f.open {
+		f.ask, f.ahead, f.askedTick = f.ahead[0], f.ahead[1:], n.ticks
 	}
 }
 

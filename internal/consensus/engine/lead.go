@@ -12,6 +12,8 @@ const (
 	windowBytes  = 32 << 20
 	windowBlocks = 128
 	resendTicks  = 2 * beatTicks
+	// Over thin links blocks are thinBlockTicks apart, since the votes on each take some kilobytes of every link.
+	thinBlockTicks = 3
 )
 
 // mayExtend reports whether a block could follow the tip now.
@@ -35,6 +37,9 @@ func (n *Node) uncommittedBytes() int64 {
 // wait for its own disk, it offers one a tick, so that a busy log gets fewer and fuller blocks.
 func (n *Node) offerBlocks() {
 	v := &n.view
+	if n.isThin && n.ticks-v.offerTick < thinBlockTicks {
+		return
+	}
 	for n.leads() && n.mayExtend() && (v.lastOffers[0] <= n.written || v.offerTick < n.ticks) {
 		draft, ok := n.draft(voting.Statement{Kind: voting.Offer, View: n.state.View, After: n.state.Tip.Index})
 		if !ok {
@@ -85,7 +90,7 @@ func (n *Node) nextBatches() (items []Item, stamp int64) {
 }
 
 func (n *Node) offer(draft voting.Vote, items []Item, stamp int64) {
-	o := &offer{Offer: Offer{Parent: n.state.Tip}}
+	o := &offer{Offer: Offer{Parent: n.state.Tip}, cameTick: n.ticks}
 	for i, item := range items {
 		o.Links = append(o.Links, item.Link(stamp, i == len(items)-1))
 	}
@@ -103,16 +108,17 @@ func (n *Node) offer(draft voting.Vote, items []Item, stamp int64) {
 	v.lastOffers, v.offerTick = [2]uint64{v.lastOffers[1], n.writes}, n.ticks
 }
 
-// resendOffers repeats the uncommitted offers that a keeper has lacked in two beats.
+// resendOffers repeats the uncommitted offers that a keeper has lacked in two beats, though they have had time to reach it.
 func (n *Node) resendOffers(to *link, earlier Beat) {
 	b := &to.beat
 	if !n.leads() || b.View != n.state.View || b.Offered != earlier.Offered || n.ticks < to.resendTick {
 		return
 	}
+	trip := min(to.tripTicks(), second)
 	for _, o := range n.view.taken {
-		if o.end().Index > max(b.Offered, n.committed) {
+		if o.end().Index > max(b.Offered, n.committed) && n.ticks-o.cameTick >= trip {
 			n.send(to, &o.Offer) // guard: resend-offers
-			to.resendTick = n.ticks + resendTicks
+			to.resendTick = n.ticks + resendTicks + trip
 		}
 	}
 }

@@ -140,6 +140,9 @@ func (n *Node) isArriving(l *link) bool {
 	return l.arrivingTick != 0 && n.ticks-l.arrivingTick <= second/2
 }
 
+// isBusy reports whether large messages queue up on their way to a keeper.
+func (n *Node) isBusy(to *link) bool { return n.cfg.Busy != nil && n.cfg.Busy(to.id) }
+
 func (n *Node) isReceiving() bool { return slices.ContainsFunc(n.links, n.isArriving) }
 
 // isMember reports whether a keeper votes, or is being filled so that it can.

@@ -44,6 +44,9 @@ type NodeConfig struct {
 	// Data and Floor are as in consensus.Config.
 	Data  disk.FS
 	Floor consensus.File
+	// Busy and Thin are as in consensus.Config.
+	Busy func(to uint64) bool
+	Thin func() bool
 	// ProofsStalled, if set, reports whether too few keepers answer for this one to store a proof. It must not block.
 	ProofsStalled func() bool
 	// LaterVoters, if set, gives those of a roster that the operator has signed and the Machine has yet to reach, or nil. It must not block.
@@ -87,6 +90,8 @@ type Node struct {
 	ticks int64
 	self  *link
 	links []*link // sorted by ID, self included
+	// isThin is what Thin said at the last tick.
+	isThin bool
 	// beatsDue has the next Output tell every keeper of a change.
 	beatsDue bool
 	time     *recordtime.Time
@@ -224,6 +229,7 @@ func (n *Node) Tick() {
 	}
 	n.ticks++
 	n.self.heardTick = n.ticks
+	n.isThin = n.cfg.Thin != nil && n.cfg.Thin()
 	n.refills.tick()
 	n.pool.changed = true // a batch may have waited for the refill
 	if n.ticks%second == 0 {

@@ -272,7 +272,11 @@ func (n *Node) takeRemind(from *link, m *Remind) {
 		return
 	}
 	for _, digest := range m.Items {
-		if p := n.pool.byHash[digest]; p != nil && p.reminded != nil && n.mayServe(from, len(p.Data)) {
+		p := n.pool.byHash[digest]
+		if p == nil || p.reminded == nil || p.isLarge() && n.isBusy(from) { // guard: no-repeat-behind-original
+			continue
+		}
+		if n.mayServe(from, len(p.Data)) {
 			n.send(from, &Submit{p.Item, n.committed})
 		}
 	}

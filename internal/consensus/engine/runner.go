@@ -88,7 +88,7 @@ func NewSuccessor(cfg consensus.Config, raft Predecessor) (*Runner, error) {
 	}
 	nodeConfig := NodeConfig{
 		ID: cfg.ID, Members: cfg.Members, Keys: cfg.Keys, Log: cfg.Log, Data: cfg.Data, Floor: cfg.Floor, Logger: cfg.Logger, Bequest: raft.Bequest,
-		ProofsStalled: cfg.ProofsStalled, LaterVoters: cfg.LaterVoters, Forkers: cfg.Forkers, OnFork: cfg.OnFork,
+		Busy: cfg.Busy, Thin: cfg.Thin, ProofsStalled: cfg.ProofsStalled, LaterVoters: cfg.LaterVoters, Forkers: cfg.Forkers, OnFork: cfg.OnFork,
 		Clock: func() (int64, int64) { return cfg.Clock().UnixMilli(), r.monoMs() },
 	}
 	rand.Read(nodeConfig.Seed[:])

@@ -201,6 +201,10 @@ func (n *Node) tickSnapshots() {
 	if n.fetching.commit != nil && n.isFetchingWell() || n.succession.bequest.Busy {
 		return
 	}
+	// The Machine looks for its own last entry behind a snapshot, so it must have that first.
+	if n.applying.applied < n.committed { // guard: replay-before-snapshot
+		return
+	}
 	sources := slices.DeleteFunc(slices.Clone(n.links), func(l *link) bool { return !n.isLive(l) || l.beat.Base <= n.committed })
 	if len(sources) == 0 {
 		s.failures, s.failure = failures{}, nil

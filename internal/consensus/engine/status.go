@@ -36,7 +36,7 @@ func (n *Node) Status() consensus.Status {
 	s := consensus.Status{
 		ID: n.cfg.ID, Leader: n.Leader(), Term: n.term(), Commit: n.committed, Applied: n.applying.applied,
 		Members: n.latestGeneration().Roster, Recovering: n.isRecovering(), Lagging: n.lag() != "", Disk: n.disk, PleadedAt: n.pleadedAt(),
-		OverRation: n.isOverRation(),
+		OverRation: n.isOverRation(), ThinLinks: n.isThin,
 	}
 	if !n.isFilled() {
 		s.Members = slices.Sorted(slices.Values(n.cfg.Members))

@@ -22,6 +22,8 @@ const (
 	// apply, but is behindTicks behind most others.
 	stuckTicks  = 2 * second
 	behindTicks = 10 * second
+	// Both grow by slowerBy times what the others took over the entry, since a settlement takes seconds, and machines differ.
+	slowerBy = 3
 	// hungTicks on one committed entry make a keeper lag whatever the others do.
 	hungTicks = 60 * second
 	// stoppedTicks on one are worth saying, even if all keepers take as long.
@@ -85,6 +87,8 @@ type peer struct {
 	// mark is an entry that it had applied by markTick. It moves on once this keeper has applied it too.
 	mark     uint64
 	markTick int64
+	// This keeper had then been at one entry for tookTicks, so the other took about as long over that.
+	tookTicks int64
 }
 
 // Monitor judges one keeper. It is not safe for concurrent use.
@@ -177,7 +181,7 @@ func (m *Monitor) Tick(facts Facts) error {
 	}
 	for _, p := range m.peers {
 		if p.mark <= m.applied {
-			p.mark, p.markTick = p.Applied, m.ticks
+			p.mark, p.markTick, p.tookTicks = p.Applied, m.ticks, m.entryTicks()
 		}
 	}
 	m.tickReach()
@@ -193,8 +197,10 @@ func (m *Monitor) Tick(facts Facts) error {
 	return m.tickWrites()
 }
 
-// stuckFor reports whether the keeper has applied nothing for that long, while committed entries waited.
-func (m *Monitor) stuckFor(ticks int64) bool { return m.ticks-max(m.appliedTick, m.idleTick) >= ticks }
+// entryTicks is for how long the keeper has applied nothing, while committed entries waited.
+func (m *Monitor) entryTicks() int64 { return m.ticks - max(m.appliedTick, m.idleTick) }
+
+func (m *Monitor) stuckFor(ticks int64) bool { return m.entryTicks() >= ticks }
 
 func (m *Monitor) findLag() string {
 	if !m.facts.Current {
@@ -208,7 +214,7 @@ func (m *Monitor) findLag() string {
 	aheadFor := func(ticks int64) func(uint64) bool {
 		return func(id uint64) bool {
 			p := m.peer(id)
-			return p.mark > m.applied && m.ticks-p.markTick >= ticks+slowTicks
+			return p.mark > m.applied && m.ticks-p.markTick >= ticks+slowTicks+slowerBy*p.tookTicks
 		}
 	}
 	// A keeper that lags goes on lagging until it has made up for it.

@@ -6,12 +6,10 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus"
 	"kestrelgrid.example/assay/internal/consensus/recordtime"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
-// lagsAtASettlement reports whether keeper 1 is called stuck at an entry that takes it so many ticks, and the others 3.5 s.
-func lagsAtASettlement(t *testing.T, ownTicks int64) bool {
-	const othersTicks = 7 * second / 2
+// lagsAtASettlement reports whether keeper 1 is called stuck at an entry that takes it so many ticks, and the others so many.
+func lagsAtASettlement(t *testing.T, ownTicks, othersTicks int64) bool {
 	m, others := New(1, slog.New(slog.DiscardHandler)), []uint64{2, 3}
 	for _, id := range others {
 		m.Meet(id)
@@ -32,9 +30,20 @@ func lagsAtASettlement(t *testing.T, ownTicks int64) bool {
 	return m.Lag() != ""
 }
 
-func TestKnownIssueASettlementPutsASlowerKeeperOutOfService(t *testing.T) {
-	if lagsAtASettlement(t, 4*second) {
-		t.Fatal("a keeper lags that is about as quick as the others")
+func TestAKeeperMayTakeAMultipleOfTheOthersTimeOverAnEntry(t *testing.T) {
+	const settlementTicks = 7 * second / 2
+	for _, try := range []struct {
+		ownTicks, othersTicks int64
+		lags                  bool
+	}{
+		{4 * second, settlementTicks, false},
+		{6 * second, settlementTicks, false},
+		{15 * second, settlementTicks, false},
+		{17 * second, settlementTicks, true},
+		{5 * second / 2, 1, true},
+	} {
+		if lagsAtASettlement(t, try.ownTicks, try.othersTicks) != try.lags {
+			t.Errorf("want %+v", try)
+		}
 	}
-	knownbug.Want(t, !lagsAtASettlement(t, 6*second), "a keeper that needs 6 s, where the others need 3.5, is taken to hang")
 }

@@ -116,6 +116,8 @@ type member struct {
 	foundAt atomic.Pointer[string]
 	// connection numbers that of the urgent lane, and is zero while there is none.
 	connection atomic.Uint64
+	// urgent is its latest connection, which may have closed.
+	urgent atomic.Pointer[tls.Conn]
 	// pulsed is when any lane last heard a pulse.
 	pulsed  lastTime
 	ctx     context.Context

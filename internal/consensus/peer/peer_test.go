@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -298,6 +300,29 @@ func TestLaneRecoversFromSilenceAndFromARestart(t *testing.T) {
 	two.SetMembers(map[uint64]string{1: one.address})
 	r.cut(two.address)
 	resendUntilHeard(t, one, two, "after the restart")
+}
+
+func TestAKeeperThatHangsUpWithoutEndFloodsNoLog(t *testing.T) {
+	ca := must(pki.NewAuthority("test"))
+	var log strings.Builder
+	one := New(Config{Identity: identity(ca, 1), KeyOf: pkitest.KeyOf, Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	two := start(t, ca, 2, nil)
+	two.SetMembers(map[uint64]string{1: two.address})
+	one.SetMembers(map[uint64]string{2: two.address})
+	for range loggedChanges {
+		resendUntilHeard(t, &keeper{Transport: one}, two, "again")
+		inbound, _ := two.member(1).inbound.Load(urgentLane)
+		inbound.(*reception).cancel()
+		<-inbound.(*reception).done
+		for len(two.inbox) > 0 {
+			<-two.inbox
+		}
+	}
+	one.Close()
+	const slack = 5 // one line a minute, if the test is starved
+	if lines := strings.Count(log.String(), urgentLane.protocol); lines == 0 || lines > loggedChanges+slack {
+		t.Errorf("it logged %d lines of one lane", lines)
+	}
 }
 
 func FuzzReadFrame(f *testing.F) {

@@ -1,17 +1,33 @@
 package peer
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
-// messageOverhead counts against a queue, so that empty messages are bounded too.
-const messageOverhead = 64
+const (
+	// messageOverhead counts against a queue, so that empty messages are bounded too.
+	messageOverhead = 64
+	// A message that has waited for longestWait is dropped. Its sender has given it up by then, or sends it again.
+	longestWait = 15 * time.Second
+)
+
+type queued struct {
+	message []byte
+	since   time.Time
+}
 
 // queue holds a lane's messages until they are written.
 type queue struct {
 	kind  laneKind
 	ready chan struct{}
+	// busy is as in Transport.Busy, and limit as in flow. unwritten is what is left of the write under way.
+	busy             atomic.Bool
+	limit, unwritten atomic.Int64
 
 	mu       sync.Mutex
-	messages [][]byte
+	messages []queued
 	bytes    int
 	down     bool // the last attempt to connect failed
 }
@@ -28,7 +44,7 @@ func (q *queue) push(message []byte) bool {
 	if q.down || q.bytes >= q.kind.queuedBytes || len(message) > q.kind.maxMessage {
 		return false
 	}
-	q.messages = append(q.messages, message)
+	q.messages = append(q.messages, queued{message, time.Now()})
 	q.bytes += len(message) + messageOverhead
 	select {
 	case q.ready <- struct{}{}:
@@ -40,13 +56,22 @@ func (q *queue) push(message []byte) bool {
 func (q *queue) pop() (message []byte, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.messages) == 0 {
-		return nil, false
+	for len(q.messages) > 0 {
+		first := q.messages[0]
+		q.messages[0] = queued{}
+		q.messages = q.messages[1:]
+		q.bytes -= len(first.message) + messageOverhead
+		if time.Since(first.since) < longestWait {
+			return first.message, true
+		}
 	}
-	message, q.messages[0] = q.messages[0], nil
-	q.messages = q.messages[1:]
-	q.bytes -= len(message) + messageOverhead
-	return message, true
+	return nil, false
+}
+
+func (q *queue) size() (bytes int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes
 }
 
 // setDown reports whether it changed anything. A lane that is down keeps no

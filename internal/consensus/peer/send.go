@@ -58,6 +58,7 @@ func (t *Transport) hold(m *member, conn *tls.Conn, q *queue) error {
 	if q.kind == urgentLane {
 		m.connection.Store(t.connections.Add(1))
 		defer m.connection.Store(0)
+		m.urgent.Store(conn)
 	}
 	return t.stream(m, conn, q)
 }
@@ -91,7 +92,10 @@ func (t *Transport) stream(m *member, conn *tls.Conn, q *queue) error {
 	ctx, fail := context.WithCancelCause(m.ctx)
 	context.AfterFunc(ctx, func() { abort(conn) })
 	go func() { fail(t.hearPulses(m, conn)) }()
-	out := bufio.NewWriterSize(conn, bufferBytes)
+	if !q.kind.urgent() {
+		go watchFlow(ctx, m, conn.NetConn(), q)
+	}
+	out := bufio.NewWriterSize(pacedWriter{ctx, conn, q}, bufferBytes)
 	for {
 		select {
 		case <-ctx.Done():

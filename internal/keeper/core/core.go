@@ -103,6 +103,7 @@ type Core struct {
 	logged []proofs.Digest
 
 	openings openings
+	ballots  ballots
 	outbox   outbox
 	planner  *checks.Planner
 	ticker   ticker
@@ -309,7 +310,11 @@ func (c *Core) Submit(command ledger.Verified, done func(ledger.Result)) {
 	}
 	done = c.pulse.follow(done)
 	if command.Command().GetOpening() != nil {
-		c.openings.add(opening{command, done})
+		c.openings.add(post{command, done})
+		return
+	}
+	if command.Command().GetBallot() != nil && c.ballots.paced.Load() {
+		c.ballots.add(post{command, done})
 		return
 	}
 	c.outbox.add(command.Command(), done)

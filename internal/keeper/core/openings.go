@@ -2,7 +2,6 @@ package core
 
 import (
 	"math"
-	"sync"
 	"sync/atomic"
 
 	"kestrelgrid.example/assay/internal/ledger"
@@ -22,30 +21,7 @@ type openings struct {
 	paced      bool
 	roundBytes int
 
-	mu      sync.Mutex
-	waiting []opening
-}
-
-type opening struct {
-	command ledger.Verified
-	done    func(ledger.Result)
-}
-
-func (all *openings) add(o opening) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	all.waiting = append(all.waiting, o)
-}
-
-func (all *openings) takeOldest() (o opening, found bool) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if len(all.waiting) == 0 {
-		return o, false
-	}
-	o, all.waiting[0] = all.waiting[0], opening{}
-	all.waiting = all.waiting[1:]
-	return o, true
+	waitingPosts
 }
 
 // nextRound returns how many bytes of proofs may start now. Over thin links that is a second's work,

@@ -26,7 +26,9 @@ func (c *Core) stepProofs(now Moment, view *ledger.View, roundGap time.Duration)
 		c.refillAfterStart(now, view)
 	}
 	c.config.Proofs.Expect(c.FirstOpenings(view.Number()-1)-1, view.Number(), int(view.Summary().GetCounts().GetClaims()))
-	c.admitOpenings(c.config.Proofs.Room(now.Now))
+	room := c.config.Proofs.Room(now.Now)
+	room.Thin = room.Thin || !room.Ample && now.ThinLinks
+	c.admitOpenings(room)
 	return c.config.Proofs.Step(now.Now, keepers, roundGap)
 }
 

@@ -35,6 +35,7 @@ var ErrShareRejected = errors.New("this keeper's share reached the log damaged, 
 func (c *Core) Step(now Moment, propose func(data []byte) error) (pause time.Duration, err error) {
 	c.outbox.rules = c.View().Rules()
 	c.pulse.overload.overRation.Store(now.OverRation)
+	c.admitBallots(now)
 	gap := roundGap(now, c.View())
 	pause = min(MaxPause, c.stepProofs(now, c.View(), gap))
 	if now.Ready() {

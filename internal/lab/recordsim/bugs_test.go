@@ -169,6 +169,8 @@ var bugs = []bug{
 	always("proposers-ration"),
 	never("leaders-ration"),
 	never("block-has-a-payer"),
+	never("replay-before-snapshot"),
+	swap("no-repeat-behind-original", "$a.isBusy($b)", "false"),
 
 	// Evidence.
 	never("old-disk-is-no-liar"),
@@ -206,6 +208,8 @@ var scripts = map[string]string{
 	"block-stamp-falls":          "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",
 	"block-stamp-is-old":         "TestAFlawedBlockIsNotCommittedAndItsLeaderGoes",
 	"block-has-a-payer":          "TestTinyBatchesWaitForABlockAndDelayNoOther",
+	"replay-before-snapshot":     "TestAKeeperAppliesItsOwnLogBeforeItJudgesASnapshot",
+	"no-repeat-behind-original":  "TestALargeBatchIsNotSentAgainBehindItself",
 	"leaders-ration":             "TestALeaderFillsNoDiskAndIsDeposed",
 	"proposers-ration":           "TestAFollowerFillsNoDisk",
 	"remind-all":                 "TestAProposalThatReachesNobodyIsSentAgain",
@@ -261,7 +265,7 @@ var firstSeeds = map[string]int{
 var unitTested = map[string]string{
 	"store-in-view": "voting", "lock-in-view": "voting", "lock-rises": "voting",
 	"one-base-a-view": "voting", "seal-is-a-members": "engine", "leaders-ration": "engine", "proposers-ration": "engine",
-	"block-has-a-payer": "engine",
+	"block-has-a-payer": "engine", "no-repeat-behind-original": "engine",
 }
 
 // harmless are the guards whose removal changes nothing, and why.

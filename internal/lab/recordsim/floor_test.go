@@ -338,3 +338,21 @@ func TestAnOldDiskShowsWhereItEndedUntilItHasRejoined(t *testing.T) {
 	c.start(1)
 	c.want(c.status(1).Disk == reached && reached.Index > ended.Index, "keeper 1 shows %+v after it has rejoined", c.status(1).Disk)
 }
+
+// Its Machine can tell a fork behind a snapshot only by the last entry that it has.
+func TestAKeeperAppliesItsOwnLogBeforeItJudgesASnapshot(t *testing.T) {
+	c := running(t, 3)
+	c.propose(1, "x")
+	c.run(2 * second)
+	c.stop(3)
+	c.run(2 * second)
+	c.commit(1)
+	c.compact(0)
+	c.at(3).machineHangs = true
+	c.start(3)
+	c.run(5 * second)
+	c.want(c.counts["snapshot transferred"] == 0, "keeper 3 has judged a snapshot while it lacked x")
+	c.at(3).machineHangs = false
+	c.expectSurvival()
+	c.want(c.counts["snapshot transferred"] == 1, "keeper 3 needed no snapshot")
+}

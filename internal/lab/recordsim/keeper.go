@@ -84,6 +84,8 @@ type process struct {
 	// allowed is the order that the node was last told to carry out.
 	allowed *order
 	seen    seen
+	// laterVoters are those of an order that it has heard of, and not applied.
+	laterVoters []uint64
 }
 
 func (k *keeper) isRunning() bool { return k.process != nil && !k.paused }
@@ -140,13 +142,42 @@ func (w *world) start(k *keeper) {
 		w.later(k, tickMs, tick)
 	}
 	w.later(k, w.rand.Int64N(tickMs), tick)
+	if k.face == nil {
+		w.keepAskingForRosters(k)
+	}
+}
+
+// keepAskingForRosters does as package members: a keeper that is not up to date asks those that it hears for the last signed roster.
+func (w *world) keepAskingForRosters(k *keeper) {
+	w.later(k, second, func() {
+		k.laterVoters = nil
+		status, latest := k.Status(), k.machine.state.order
+		for _, other := range w.running() {
+			theirs := other.machine.state.order
+			answers := slices.Contains(status.Live, other.id) && !w.net.deaf[other.id].has(k.id)
+			if answers && theirs.number > latest.number {
+				latest = theirs
+			}
+		}
+		isUpToDate := status.Leader != 0 && !status.Recovering && !status.Lagging
+		if !isUpToDate && latest != k.machine.state.order && slices.Contains(latest.Voters, k.id) {
+			k.laterVoters = latest.Voters
+		}
+		w.keepAskingForRosters(k)
+	})
 }
 
 func (w *world) configure(k *keeper, log *wal.Log) engine.NodeConfig {
 	named := cmp.Or(k.file, w.presentFile(k))
-	cfg := engine.NodeConfig{ID: k.id, Members: named.ids(), Keys: consensustest.Keys(k.id), Log: log, Data: k.disk}
+	cfg := engine.NodeConfig{ID: k.id, Members: named.ids(), Keys: consensustest.Keys(k.id), Log: log, Data: k.disk, Thin: func() bool { return w.net.isThin }}
 	if k.face == nil { // the liar minds no floor
 		cfg.Floor = consensus.File{Dir: k.keys, Name: "floor"}
+	}
+	cfg.LaterVoters = func() []uint64 {
+		if k.process == nil {
+			return nil
+		}
+		return k.laterVoters
 	}
 	if k.file != 0 {
 		cfg.LaterVoters = func() []uint64 { return w.presentFile(k).ids() }

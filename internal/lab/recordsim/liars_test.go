@@ -201,6 +201,9 @@ func TestAFlawedBlockIsNotCommittedAndItsLeaderGoes(t *testing.T) {
 			c.forge(sound, lastStamp, batch("flawed"))
 		},
 		"a roster that nobody ordered": func(c *cluster, lastStamp int64) { c.forge(sound, lastStamp, closing([]uint64{1}, 1)) },
+		"a batch before a closing": func(c *cluster, lastStamp int64) {
+			c.forge(sound, lastStamp, batch("junk"), closing(c.ids, 1))
+		},
 		"a closing amid batches": func(c *cluster, _ int64) {
 			c.forge(sound, c.trueMs(), closing([]uint64{1}, 1), batch("flawed"))
 		},

@@ -12,6 +12,8 @@ type network struct {
 	weather
 	// encodes is set if every message is encoded and decoded. That is slow, so most schedules leave it to forged ones.
 	encodes bool
+	// isThin is what keepers are told of their links.
+	isThin bool
 	// bindsLiar is set if partitions hold for the liar too. Otherwise it chooses whom to hear and tell.
 	bindsLiar bool
 	// divert, if set, takes messages out of the network.
@@ -27,7 +29,11 @@ type weather struct {
 	jammed set
 }
 
-const longestStrayMs = 10 * second
+const (
+	longestStrayMs = 10 * second
+	// One seed in thinSeeds has keepers take their links for thin ones.
+	thinSeeds = 8
+)
 
 // partition lets keepers hear only those of their own side. Keepers that it does not list share one.
 func (n *network) partition(sides ...set) {

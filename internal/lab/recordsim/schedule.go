@@ -65,6 +65,7 @@ const progressMs = 120 * second
 // It returns a *Violation if a promise was broken. It describes all that happens to trace, unless that is nil.
 func Run(setting Setting, seed uint64, trace io.Writer) (Result, error) {
 	w := newWorld(setting, seed, trace)
+	w.net.isThin = seed%thinSeeds == thinSeeds-1
 	w.found()
 	if w.chance(siegeShare) {
 		w.siege()

@@ -181,3 +181,11 @@ func TestASeedReplays(t *testing.T) {
 		}
 	}
 }
+
+// In this schedule a keeper misses a replacement, and the newcomer that has sealed the snapshot is out of its reach.
+func TestAKeeperKnowsASealerByTheSignedRoster(t *testing.T) {
+	testmode.Full(t)
+	if _, err := Run(Setting{Keepers: 2, OldDisks: 1, Resizes: true, HasPast: true}, 3202, nil); err != nil {
+		t.Error(err)
+	}
+}

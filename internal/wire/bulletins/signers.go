@@ -29,6 +29,9 @@ const (
 	rosterEvery = time.Second
 	// clocksLimit is how long a server waits for keepers to sign the time.
 	clocksLimit = 3 * time.Second
+	// MostRounds of ReadClocks should be under way at once, and no keeper is asked more often. A keeper keeps so many
+	// idle connections to another, and each further request would add a handshake to a link that may be full.
+	MostRounds = 2
 )
 
 var (
@@ -46,6 +49,9 @@ type Signers struct {
 	// Own is the ID of the keeper that this is part of, if any. That fills the Board itself, and SignOwn signs for it.
 	Own     uint64
 	SignOwn func(context.Context, *pb.SignClockRequest) (*pb.SignClockResponse, error)
+
+	// asked has, by keeper, a channel with a value for each request for the time that is under way.
+	asked sync.Map
 }
 
 // Run fills the Board from the feeds of the roster's keepers, until ctx ends.
@@ -135,9 +141,19 @@ func (s *Signers) ReadClocks(root merkle.Hash) ([]*pb.ClockReading, error) {
 	checker := s.Board.checker()
 	keepers := checker.Roster.GetKeepers()
 	answers := make(chan timedReading, len(keepers))
+	wanted, enough := context.WithCancel(ctx)
+	defer enough()
 	var asking sync.WaitGroup
 	for _, k := range keepers {
-		asking.Go(func() { answers <- s.readClock(ctx, k.GetId(), root) })
+		asking.Go(func() {
+			done, ok := s.awaitTurn(wanted, k.GetId())
+			if !ok {
+				answers <- timedReading{}
+				return
+			}
+			defer done()
+			answers <- s.readClock(ctx, k.GetId(), root)
+		})
 	}
 	// The slower ones may finish, since to cancel a request between keepers closes its connection.
 	go func() {
@@ -154,6 +170,18 @@ func (s *Signers) ReadClocks(root merkle.Hash) ([]*pb.ClockReading, error) {
 		}
 	}
 	return nil, pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "only %d of %d keepers have signed the time", len(valid), len(keepers))
+}
+
+// awaitTurn waits until a keeper may be asked for the time, unless ctx ends.
+func (s *Signers) awaitTurn(ctx context.Context, keeper uint64) (done func(), ok bool) {
+	stored, _ := s.asked.LoadOrStore(keeper, make(chan struct{}, MostRounds))
+	asked := stored.(chan struct{})
+	select {
+	case asked <- struct{}{}:
+		return func() { <-asked }, true
+	case <-ctx.Done():
+		return nil, false
+	}
 }
 
 // readClock returns no reading if the keeper gives none of its own.
