@@ -87,7 +87,7 @@ type peer struct {
 	// mark is an entry that it had applied by markTick. It moves on once this keeper has applied it too.
 	mark     uint64
 	markTick int64
-	// This keeper had then been at one entry for tookTicks, so the other took about as long over that.
+	// This keeper had then been at one entry for tookTicks, so the other took about as long over that. It is zero while this one lags.
 	tookTicks int64
 }
 
@@ -181,7 +181,10 @@ func (m *Monitor) Tick(facts Facts) error {
 	}
 	for _, p := range m.peers {
 		if p.mark <= m.applied {
-			p.mark, p.markTick, p.tookTicks = p.Applied, m.ticks, m.entryTicks()
+			p.mark, p.markTick, p.tookTicks = p.Applied, m.ticks, 0
+			if m.lag == "" {
+				p.tookTicks = m.entryTicks()
+			}
 		}
 	}
 	m.tickReach()
