@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/assay/internal/lab/buildtest"
@@ -40,10 +41,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Parallel()
 			program := cmp.Or(unitTested[b.guard], "recordsim")
 			var args []string
-			if script := scripts[b.guard]; script != "" {
+			script := scripts[b.guard]
+			if script == "" && program == "recordsim" {
+				script = "TestSchedules$/^4-keepers-liar-old"
+			}
+			if script != "" {
 				args = []string{"-test.run", "^" + script + "$"}
-			} else if program == "recordsim" {
-				args = []string{"-test.run", "^TestSchedules$/^4-keepers-liar-old$", "-schedules", "3000", "-violations", "1", "-first", fmt.Sprint(firstSeeds[b.guard])}
+			}
+			if strings.HasPrefix(script, "TestSchedules") {
+				args = append(args, "-schedules", "3000", "-violations", "1", "-first", fmt.Sprint(firstSeeds[b.guard]))
 			}
 			run := exec.CommandContext(t.Context(), filepath.Join(dir, program+".test"), append(args, "-test.failfast")...)
 			run.Env = append(run.Environ(), inject.BugVariable+"="+b.guard, "ASSAY_TESTS=full", "GOMAXPROCS=1")
