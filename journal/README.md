@@ -119,6 +119,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [Mending the engine](mending-the-engine.md) | An old disk left alone, four syncs for two, a star of keepers, and liars on real processes. |
 | [Failures under load](failures-under-load.md) | A lone keeper's old disk halted the sound ones, and what else an overloaded test run showed. |
 | [Large batches wait for holders](large-batches-wait-for-holders.md) | Why thin links changed the leader, and the eight steps to none. |
+| [The price of a block](price-of-a-block.md) | Padding has a ration of its own, which a sound leader of version 7 never uses up. |
 | [One follower against the leader](one-follower-against-the-leader.md) | Three ways in which a faulty leader kept one keeper out of service, and a liar that keeps up lies about its health, clock and pool. |
 | [Timing the record](timing-the-record.md) | Lone posts, a burst and a frozen site through real keepers, beside version 6. |
 | [The handover from Raft](handover.md) | The end of Raft's log is the new engine's first snapshot: two seals and one write, and no new message. |
@@ -259,6 +260,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [The test network](test-network.md) | How the runner keeps from distorting what it measures. |
 | [A challenge that commits late](late-challenge.md) | The work phase counts from when keepers had the challenge, and slow early posts cost nothing. |
 | [Thin links between keepers](thin-links.md) | A congestion collapse, byte by byte. Timeouts failed; openings now wait their turn, and nothing that is only slow is sent again. |
+| [Thin links under signed votes](thin-links-under-signed-votes.md) | Lanes pace themselves by the link's queue. Losses and the kernel's pacing both failed. |
 | [Lost pay](lost-pay.md) | How a run's pay is compared with a calm epoch's. A bad day cost honest hosts 0.59% under version 4. |
 | [The checkers](promise-checkers.md) | Promises are judged from what clients saw, and checkers by planted bugs. |
 | [One judge](one-judge.md) | Three rigs write one history, and one set of checkers reads it. Where each old check went. |

@@ -18,4 +18,10 @@
 
 **Cost.** The key folder must be writable, and is written at each change of keepers. A keeper below its floor fetches the links twice. One that takes a snapshot reads its last open epoch again, up to its last entry. A disk below its floor cannot be vouched for.
 
-**Left.** A network that still runs Raft has no floor (`TestKnownIssueTwoOldDisksOfAPairRunOnRaft`). The comparison with a snapshot uses the last entry that is applied, so a keeper that is still replaying its log can miss a fork after that entry. [A tester of the fix](../testers-of-the-fixes.md#the-floor) gave that and two other limits their tests.
+**Left.** A network that still runs Raft has no floor (`TestKnownIssueTwoOldDisksOfAPairRunOnRaft`). [A tester of the fix](../testers-of-the-fixes.md#the-floor) gave three other limits their tests.
+
+**Later.**
+
+- The comparison with a snapshot uses the last entry that is applied, so a keeper that was still replaying its log missed a fork after that. It now asks for a snapshot only once it has applied all that it has committed, which costs it that replay (`TestAKeeperThatIsReplayingHaltsOnAForkBehindASnapshot`, `TestAKeeperAppliesItsOwnLogBeforeItJudgesASnapshot`).
+- In schedule 3202 of a resized pair, a keeper missed a replacement, and did not know the newcomer that had sealed the snapshot. A real keeper learns of it from the signed roster, which it asks for while it is not up to date. The simulation gave that only to machines that were put back, and now to all (`TestAKeeperKnowsASealerByTheSignedRoster`).
+- A pair still stalls on an old machine and a leaver's seal. To hold the change back until both stayers show one seal only narrows the window. A whole fix would have keepers serve past signed rosters, so that the old machine can check the leaver's key.

@@ -495,3 +495,6 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 145 | [Bulk orders restarted a slow list](145c-bulk-orders-restarted-a-list.md) |
 | 145 | [A frozen keeper held a reader's facts back](145d-a-frozen-keeper-held-facts-back.md) |
 | 146 | [A host took silence for "no news", and acted on events](146-silence-and-state.md) |
+| 143 | [One faulty keeper filled the others' memory, disks and logs](143a-one-keepers-costs.md) |
+| 144 | [On thin links keepers choked on their own traffic](144-thin-links-choked.md) |
+| 145 | [Catching up was slow, and a settlement put a slower keeper out of service](145a-slow-catching-up.md) |
