@@ -14,7 +14,7 @@ Three smaller faults went with it:
 - Indexes that readers had asked for took all 64 places for repaired epochs, and could not leave before their records came. They have places of their own.
 - A statement's page ended after 1,000 files, counted in rounds of 16, or of 128 with a bucket. A bucket now only fetches ahead.
 
-**Tests.** `TestAnEmptyKeeperVotesBeforeItHasTheHistoryAndDoesNotCountAsACopy`, `TestKeepersThatAreReplacedInTurnLoseNoHistory`, those of `internal/keeper/shelving/older_test.go` and `internal/keeper/mend/believe_test.go`, `TestReadersDoNotStallTheRepairOfALostBucket` and `TestABucketDoesNotMoveTheEndOfAStatementsPage`. `bench/refill` times it on real keepers.
+**Tests.** `TestAnEmptyKeeperVotesBeforeItHasTheHistoryAndDoesNotCountAsACopy`, `TestKeepersThatAreReplacedInTurnLoseNoHistory`, those of `internal/keeper/shelving/older_test.go` and `internal/keeper/mend/believe_test.go`, `TestReadersDoNotStallTheRepairOfALostBucket` and `TestABucketDoesNotMoveTheEndOfAStatementsPage`. `bench/refill` times it on real keepers. The tester's case has yet to be played in earnest: on a machine far short of cores, its 10,000 hosts made no large epoch.
 
 **Cost.** A refilled keeper refuses old epochs until it has them. A block whose checksum is right and whose content is malformed is found when it is read, and no longer by the daily read. New stubs have no fingerprint, so version 7 cannot vouch for those files. Up to 128 repaired epochs may be back on a disk, and not 64.
 
