@@ -257,7 +257,7 @@ var scripts = map[string]string{
 
 // firstSeeds caught the bugs that take the longest search. The test logs each one's seed.
 var firstSeeds = map[string]int{
-	"ask-another": 386, "pass-on-warrant": 305, "extent-is-lock": 261, "base-is-highest-lock": 253, "snapshot-keeps-state": 188, "links-lead-to-certificate": 182,
+	"commit-leads-to-floor": 35, "ask-another": 386, "pass-on-warrant": 305, "extent-is-lock": 261, "base-is-highest-lock": 253, "snapshot-keeps-state": 188, "links-lead-to-certificate": 182,
 	"snapshot-has-two-seals": 159, "lock-what-is-held": 140, "empty-signs-nothing": 109, "views-rise": 69, "pass-on-commit": 65, "lead-once-durable": 54,
 }
 
