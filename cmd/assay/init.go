@@ -285,8 +285,13 @@ func (f *initFlags) print(w io.Writer, founded *setup.Dealt, start *operator.Sta
 			fmt.Fprintf(w, "%d of the hosts %s.\n", note.hosts, note.text)
 		}
 	}
-	if len(f.newBackups) == 0 {
-		fmt.Fprintln(w, "It has no backup yet, so it pays nothing. Start half of the keepers with one --backup and half with another, and run: assay backups add --network", layout.Network())
+	const noBackup = "It has no backup yet, so it pays nothing. Start half of the keepers with one --backup and half with another"
+	switch {
+	case len(f.newBackups) > 0:
+	case founded.Genesis.GetVersion() < protocol.Version7:
+		fmt.Fprintln(w, noBackup+". Under its rules they list those themselves.")
+	default:
+		fmt.Fprintln(w, noBackup+", and run: assay backups add --network", layout.Network())
 	}
 	fmt.Fprintf(w, "Hosts join by the network's ID: %x\n", protocol.NetworkID(founded.Network))
 	fmt.Fprintf(w, "Publish %s. Keep %s and %s secret, and back them up.\nOnce keepers and hosts run, begin epoch 1 with: assay release --network %[1]s\n",

@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/config"
@@ -288,6 +289,17 @@ func TestKnownIssueAFaultyFeedersForgeryFoundsANetwork(t *testing.T) {
 	t.Parallel()
 	err := foundOnAnothersBackup(t, func(*pb.Network) []string { return nil })
 	knownbug.Want(t, err != nil, "with no --old-network-id, the backup of any network founds a new one")
+}
+
+func TestANetworkOfEarlierRulesIsNotToldToListItsBackups(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []uint32{protocol.Version6, protocol.Version7} {
+		var said strings.Builder
+		new(initFlags).print(&said, &setup.Dealt{Network: new(pb.Network), Genesis: &pb.Checkpoint{Version: rules}}, new(operator.Start), "")
+		if strings.Contains(said.String(), "backups add") != (rules == protocol.Version7) {
+			t.Errorf("under rules %d, init says %q", rules, &said)
+		}
+	}
 }
 
 func TestNoTokenOutlivesItsNetwork(t *testing.T) {

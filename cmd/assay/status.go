@@ -193,7 +193,8 @@ func relayNotes(ctx context.Context, c *client.Client) []string {
 // debitNotes says so if the record runs, but too few keepers serve to confirm a debit.
 func debitNotes(status *pb.NetworkStatus) []string {
 	serving := slices.DeleteFunc(reportsOf(status), func(r *pb.NetworkStatus_Report) bool { return !client.Serves(r.GetStatus()) })
-	needed := protocol.DebitKeepers(len(status.GetKeepers()))
+	inForce, _ := operator.BearingOf(status, nil)
+	needed := protocol.DebitKeepers(len(inForce.Keepers))
 	if !status.GetReady() || len(serving) >= needed {
 		return nil
 	}

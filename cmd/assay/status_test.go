@@ -99,3 +99,12 @@ func TestStatusShowsTheRateOfEachClassWithAPool(t *testing.T) {
 		t.Errorf("got %s", out)
 	}
 }
+
+func TestANewcomerThatIsAwaitedRaisesNoNeedOfADebit(t *testing.T) {
+	t.Parallel()
+	lone := &pb.GetStatusResponse{Keeper: 1, Ready: true, DiskIndex: 1, Members: []uint64{1}}
+	status := &pb.NetworkStatus{Ready: true, Keepers: []*pb.NetworkStatus_Report{{Keeper: 1, Status: lone}, {Keeper: 2}}}
+	if notes := debitNotes(status); notes != nil {
+		t.Errorf("the status says %q", notes)
+	}
+}
