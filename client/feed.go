@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -15,6 +16,7 @@ import (
 
 	"kestrelgrid.example/assay/proof"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -36,7 +38,7 @@ const (
 // A majority of keepers has signed each item at its place, and no one keeper or relay can hold it back.
 // It starts after a cursor, and ends with the books of epoch last, or with 0 never. It has notices too if the cursor is of a feed that had them.
 //
-// It carries on through outages of any length, so its only errors are that of ctx, and a cursor that is not of this feed.
+// It carries on through outages of any length, so its only errors are that of ctx, a cursor that is not of this feed, and keepers too old for notices.
 // Options.Observe hears of the failures meanwhile.
 func (c *Client) Feed(ctx context.Context, after proof.Cursor, last uint64) iter.Seq2[[]proof.Item, error] {
 	// The cursor's own item comes first, to be compared with it.
@@ -133,8 +135,11 @@ type follower struct {
 
 func (f *follower) askOwnServer(ctx context.Context) {
 	for ctx.Err() == nil {
-		if err := f.drain(ctx, f.client); pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND {
+		switch err := f.drain(ctx, f.client); {
+		case pb.ReasonOf(err) == pb.Reason_REASON_NOT_FOUND:
 			f.checkPlace(ctx)
+		case err != nil && f.next.Load().GetWithNotices():
+			f.checkNotices(ctx)
 		}
 		sleep(ctx, feedPause)
 	}
@@ -261,6 +266,28 @@ func (f *follower) checkPlace(ctx context.Context) {
 	}
 }
 
+// checkNotices ends the feed if so many keepers leave its notices out that the rest are no majority, and cannot sign them.
+// One such page shows nothing, since a faulty keeper can have the other feed signed.
+func (f *follower) checkNotices(ctx context.Context) {
+	request := &pb.GetFeedRequest{From: f.next.Load(), PageSize: 1}
+	leavesOut := func(ctx context.Context, keeper *Client) (*wrapperspb.BoolValue, error) {
+		return call(ctx, keeper, request, feedLoadMs, func(ctx context.Context, e *endpoint) (*wrapperspb.BoolValue, error) {
+			answer, err := e.unary().GetFeed(ctx, request)
+			return wrapperspb.Bool(keeper.isWithoutNotices(request.GetFrom(), answer)), err
+		})
+	}
+	tooMany := func(roster int) int { return roster - protocol.Majority(roster) + 1 }
+	if left, err := confirm(ctx, f.client.unobserved(), leavesOut, need{keepers: tooMany}); err == nil && left.Answer().GetValue() {
+		f.stop(pb.Refuse(pb.Reason_REASON_OUTDATED, "the keepers run a release before version 7, whose feed has no notices: upgrade them, or follow it from its start"))
+	}
+}
+
+// isWithoutNotices reports whether a page is signed for the same place in the feed that has none.
+func (c *Client) isWithoutNotices(from *pb.FeedPlace, page *pb.GetFeedResponse) bool {
+	items, _ := proof.VerifyFeed(c.Network(), &pb.FeedPlace{Epoch: from.GetEpoch(), Index: from.GetIndex()}, page) // one that is not valid has no items
+	return len(items) > 0
+}
+
 // GetFeed returns one page of the feed, which it has verified. That no more follows is one keeper's word. [Client.Feed] follows the whole.
 func (c *Client) GetFeed(ctx context.Context, r *pb.GetFeedRequest) ([]proof.Item, error) {
 	type verified struct {
@@ -273,6 +300,9 @@ func (c *Client) GetFeed(ctx context.Context, r *pb.GetFeedRequest) ([]proof.Ite
 			return verified{}, err
 		}
 		items, err := proof.VerifyFeed(c.Network(), r.GetFrom(), answer)
+		if err != nil && c.isWithoutNotices(r.GetFrom(), answer) {
+			return verified{}, errors.New("its page of the feed has no notices, as from a release before version 7")
+		}
 		if err != nil {
 			return verified{}, fmt.Errorf("its page of the feed is not valid: %w", err)
 		}
