@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/internal/wire/agree"
 	"kestrelgrid.example/assay/internal/wire/wiretest"
@@ -269,11 +268,25 @@ func TestAFrozenKeeperHoldsNoNewsUpForTheWholeWait(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOneKeeperCallsANewOrderARepeat(t *testing.T) {
+func TestOneKeeperDoesNotDecideWhetherAnOrderIsARepeat(t *testing.T) {
+	known := books{
+		settings: &pb.GetSettingsResponse{Order: &pb.PastOrder{ContentHash: protocol.OrderContentHash(aCredit.GetOrder())}},
+		payee:    &pb.Account{Nonce: 2},
+	}
+	fresh := books{payee: &pb.Account{Nonce: 1}}
 	virtual(t, func(t *testing.T) {
-		c, liar, _ := liarFirst(t)
-		liar.says(&pb.PostOrderResponse{Repeated: true})
-		answer := must[*pb.PostOrderResponse](t)(c.PostOrder(t.Context(), aCredit))
-		knownbug.Want(t, !answer.GetRepeated(), "the client calls a new order a repeat")
+		for _, order := range []*pb.PostOrderRequest{aCredit, {OwnerOrder: &pb.OwnerOrder{Nonce: 2}}} {
+			for isRepeat, told := range map[bool]struct{ truth, lie books }{true: {known, fresh}, false: {fresh, known}} {
+				c, liar, sound := liarFirst(t)
+				liar.books = told.lie
+				liar.says(&pb.PostOrderResponse{Repeated: !isRepeat})
+				for _, m := range sound {
+					m.books = told.truth
+				}
+				if answer := must[*pb.PostOrderResponse](t)(c.PostOrder(t.Context(), order)); answer.GetRepeated() != isRepeat {
+					t.Errorf("repeated is %v for %v", answer.GetRepeated(), order)
+				}
+			}
+		}
 	})
 }

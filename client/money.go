@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"sync"
@@ -18,8 +19,36 @@ import (
 
 // PostOrder carries out the operator's or an owner's order. It returns no one keeper's word:
 // a debit takes as many keepers as Options.DebitKeepers says, and any other or a refusal takes two. If too few answer, the error is [Retryable].
-// An order of nothing but a hold or a release also succeeds while only one keeper serves.
+// Repeated says that two keepers had the order before the call, which takes a look-up.
+// An order of nothing but a hold or a release has none, and also succeeds while only one keeper serves.
 func (c *Client) PostOrder(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
+	if c.namesKeeper() || onlyHolds(r.GetOrder()) {
+		return c.CarryOut(ctx, r)
+	}
+	repeated, err := c.hasCarriedOut(ctx, r)
+	if Retryable(err) {
+		return nil, err
+	}
+	answer, err := c.CarryOut(ctx, r) // an order that cannot be looked up gets its own refusal
+	if err != nil {
+		return nil, err
+	}
+	return &pb.PostOrderResponse{Repeated: repeated, Short: answer.GetShort()}, nil
+}
+
+// hasCarriedOut reports whether an order can succeed only as a repeat.
+func (c *Client) hasCarriedOut(ctx context.Context, r *pb.PostOrderRequest) (bool, error) {
+	if o := r.GetOwnerOrder(); o != nil {
+		owner, err := c.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(o.GetOwner())})
+		return owner.GetAccount().GetNonce() >= o.GetNonce(), err
+	}
+	now, err := c.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: r.GetOrder().GetId()})
+	return now.GetOrder() != nil && protocol.FindRepeated(append(now.GetOtherOrders(), now.GetOrder()), r.GetOrder()) != nil, err
+}
+
+// CarryOut is PostOrder without its look-up, for a caller that has made its own or needs none.
+// Its Repeated is only a hint, from the first keeper that was asked.
+func (c *Client) CarryOut(ctx context.Context, r *pb.PostOrderRequest) (*pb.PostOrderResponse, error) {
 	if c.namesKeeper() { // guard: one-keepers-word
 		return c.postOrder(ctx, r)
 	}

@@ -103,7 +103,7 @@ func debitKeepersFlag(cmd *cobra.Command, count *uint8) {
 func describeCount(count operator.Transferred, verb string) string {
 	text := fmt.Sprintf("%d %sed now, %d already before.", count.Done, verb, count.Repeated)
 	if count.Resent > 0 {
-		text += " A retry or another run sent it too, and it counted once."
+		text += " A retry or another run may have sent it too, and it counted once."
 	}
 	return text
 }

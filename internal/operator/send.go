@@ -43,7 +43,7 @@ func (o Operator) send(ctx context.Context, now *pb.GetSettingsResponse, order *
 	if err := o.judgeSigned(ctx, now, order); err != nil {
 		return nil, err
 	}
-	answer, err := o.Client.PostOrder(ctx, &pb.PostOrderRequest{Order: order})
+	answer, err := o.Client.CarryOut(ctx, &pb.PostOrderRequest{Order: order})
 	switch reason := pb.ReasonOf(err); {
 	case reason == pb.Reason_REASON_WRONG_KEY && len(order.GetTransfers())+len(order.GetLeases()) > 0:
 		return nil, o.markIfNotFinal(ctx, now, order, err)

@@ -24,7 +24,7 @@ type Transferred struct {
 	Done int `json:"done"`
 	// Repeated rows had been carried out under the same ID before the call began.
 	Repeated int `json:"repeated"`
-	// Resent counts the rows among Done that the keepers got twice: from a retry, or from another run at the same time.
+	// Resent counts the rows among Done that one keeper says it got twice: from a retry, or from another run at the same time.
 	Resent int `json:"resent,omitempty"`
 	// Short rows were left out, now or before, since the free balance did not cover them. They count from 1.
 	Short []int `json:"short"`
@@ -255,10 +255,15 @@ func (o Operator) giveParts(ctx context.Context, parts []part, given []csvfile.A
 		case err != nil:
 			return count, err
 		}
-		before := count.Repeated
-		count.add(p.order.GetTransfers(), p.numbers, answer, given)
-		if resent := count.Repeated - before; p.now.GetOrder() == nil {
-			count.Done, count.Resent, count.Repeated = count.Done+resent, count.Resent+resent, before
+		// Two keepers have said whether the part is new. The answer's word on that is one keeper's.
+		switch rows := count.add(p.order.GetTransfers(), p.numbers, answer, given); {
+		case p.now.GetOrder() != nil:
+			count.Repeated += rows
+		case answer.GetRepeated():
+			count.Done += rows
+			count.Resent += rows
+		default:
+			count.Done += rows
 		}
 	}
 	return count, nil
@@ -300,7 +305,7 @@ func transfersOf(rows []csvfile.Amount, direction Direction) []*pb.Transfer {
 	return transfers
 }
 
-// Outcome returns the rows of an order that was carried out, and their count.
+// Outcome returns the rows of an order that was carried out, and which were left out.
 func Outcome(order *pb.Order, answer *pb.PostOrderResponse) (rows []csvfile.Amount, count Transferred) {
 	for _, t := range order.GetTransfers() {
 		row := amountOf(t)
@@ -315,8 +320,8 @@ func amountOf(t *pb.Transfer) csvfile.Amount {
 	return csvfile.Amount{Name: t.GetName(), Key: t.GetHost(), Amount: t.GetCredit() + t.GetDebit(), Address: t.GetAddress()}
 }
 
-// add counts the rows of the next order, which have some numbers among the given ones.
-func (t *Transferred) add(part []*pb.Transfer, numbers []int, answer *pb.PostOrderResponse, given []csvfile.Amount) {
+// add lists the rows of the next order, which have some numbers among the given ones. It returns how many were carried out.
+func (t *Transferred) add(part []*pb.Transfer, numbers []int, answer *pb.PostOrderResponse, given []csvfile.Amount) (rows int) {
 	for i, row := range part[:len(numbers)] {
 		t.Given = append(t.Given, csvfile.Amount{Key: row.GetHost(), Amount: amountOf(row).Amount})
 		if _, short := slices.BinarySearch(answer.GetShort(), uint32(i)); short {
@@ -328,12 +333,9 @@ func (t *Transferred) add(part []*pb.Transfer, numbers []int, answer *pb.PostOrd
 			carried.Address = given[numbers[i]-1].Address
 		}
 		t.Carried = append(t.Carried, carried)
-		if answer.GetRepeated() {
-			t.Repeated++
-		} else {
-			t.Done++
-		}
+		rows++
 	}
+	return rows
 }
 
 // idSuffix finds the numbers that csvfile.SpareID has added to an ID.

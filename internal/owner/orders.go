@@ -122,7 +122,7 @@ var ErrInDoubt = errors.New("it may have been carried out, and cannot be any mor
 
 // Send has a signed order carried out, and returns the account of its machine afterwards, if it is about one.
 func Send(ctx context.Context, c *client.Client, order *pb.OwnerOrder) (*pb.Account, error) {
-	_, err := c.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: order})
+	_, err := c.CarryOut(ctx, &pb.PostOrderRequest{OwnerOrder: order})
 	if pb.ReasonOf(err) == pb.Reason_REASON_TOO_LATE {
 		// Only one whose nonce is still free is known not to have been carried out.
 		owner, unread := confirmedAccount(ctx, c, order.GetOwner())

@@ -29,7 +29,7 @@ func (c *Crowd) Play(ctx context.Context, keepers *client.Client) {
 		case step.GetEnrolment() != nil:
 			_, _ = keepers.PostEnrolment(ctx, &pb.PostEnrolmentRequest{Enrolment: step.GetEnrolment()})
 		default:
-			_, _ = keepers.PostOrder(ctx, &pb.PostOrderRequest{Order: step.GetOrder(), OwnerOrder: step.GetOwnerOrder()})
+			_, _ = keepers.CarryOut(ctx, &pb.PostOrderRequest{Order: step.GetOrder(), OwnerOrder: step.GetOwnerOrder()})
 		}
 	}
 }

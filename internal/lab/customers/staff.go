@@ -52,7 +52,7 @@ func (s *Staff) Play(ctx context.Context, keepers *client.Client) {
 		if now, err := keepers.GetSettings(ctx, new(pb.GetSettingsRequest)); err == nil {
 			order := s.next(now)
 			s.sent = append(s.sent, order)
-			_, _ = keepers.PostOrder(ctx, &pb.PostOrderRequest{Order: order})
+			_, _ = keepers.CarryOut(ctx, &pb.PostOrderRequest{Order: order})
 		}
 	}
 }

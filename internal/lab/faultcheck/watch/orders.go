@@ -125,7 +125,7 @@ func (w *watcher) anyRoute() *client.Client {
 func (w *watcher) offer(ctx context.Context, r *pb.PostOrderRequest) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, _ = w.anyRoute().PostOrder(ctx, r)
+	_, _ = w.anyRoute().CarryOut(ctx, r)
 }
 
 // sendUntilAnswered sends an order until it is carried out or refused for good. It waits for the operator's next key.
@@ -136,7 +136,7 @@ func (w *watcher) sendUntilAnswered(ctx context.Context, by *atomic.Pointer[prot
 	}
 	for {
 		signer, seen := by.Load(), w.seen.Load()
-		_, err := w.roaming.PostOrder(ctx, signed(signer, datedAfter(seen, proto.CloneOf(order))))
+		_, err := w.roaming.CarryOut(ctx, signed(signer, datedAfter(seen, proto.CloneOf(order))))
 		if err == nil && (order.PaymentsKey != nil || order.GetParams() != nil || order.HoldEpoch != nil) {
 			w.catchUp(ctx)
 		}

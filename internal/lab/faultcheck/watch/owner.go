@@ -84,7 +84,7 @@ func (w *watcher) openAccount(ctx context.Context, name string) error {
 func (w *watcher) giveAsOwner(ctx context.Context, r *pb.PostOrderRequest) error {
 	go w.offer(ctx, r)
 	for {
-		_, err := w.roaming.PostOrder(ctx, r)
+		_, err := w.roaming.CarryOut(ctx, r)
 		if !client.Retryable(err) {
 			w.thief.order(r)
 			return err

@@ -25,7 +25,7 @@ func (t *thief) learn(trick func(context.Context, *client.Client)) {
 }
 
 func (t *thief) order(r *pb.PostOrderRequest) {
-	t.learn(func(ctx context.Context, c *client.Client) { _, _ = c.PostOrder(ctx, r) })
+	t.learn(func(ctx context.Context, c *client.Client) { _, _ = c.CarryOut(ctx, r) })
 }
 
 // try sends a recent post and an older one. The record holds the answers.

@@ -228,7 +228,7 @@ func (st *Stage) order(ctx context.Context, c *client.Client, order *pb.Order) e
 		return err
 	}
 	order.Epoch, order.SeenIndex = max(order.GetEpoch(), now.GetEpoch().GetNumber()), now.GetIndex()
-	if _, err := c.PostOrder(ctx, &pb.PostOrderRequest{Order: signer.Order(order)}); err != nil {
+	if _, err := c.CarryOut(ctx, &pb.PostOrderRequest{Order: signer.Order(order)}); err != nil {
 		return fmt.Errorf("post the order %q: %w", order.GetId(), err)
 	}
 	return nil
