@@ -176,7 +176,7 @@ func (t *text) reward(epoch *pb.Epoch, host *pb.HostRecord) {
 
 func (t *text) workShortfall(rate protocol.Rate, pace, weight uint64) {
 	if pace < weight && rate.PerUnit > 0 {
-		t.say("Work at the pace of its weight, %d, would have earned %d more.", weight, rate.Earned(weight-pace))
+		t.say("Work at the pace of its usual weight, %d, would have earned %d more.", weight, rate.Earned(weight-pace))
 	}
 }
 

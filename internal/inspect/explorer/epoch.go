@@ -25,6 +25,8 @@ type epochView struct {
 	Steps  []step
 	// Troubles is empty if all is well. Earlier are those of the epoch before, if its results are shown.
 	Troubles, Earlier []trouble
+	// Counting is set while it is not known how much weight has made no claim.
+	Counting bool
 	// Awaits is what comes next, in LeftMs if that is above 0.
 	Awaits string
 	LeftMs int64
@@ -53,6 +55,8 @@ type results struct {
 	TurnoutAgeMs int64
 	Escalations  table
 	final        bool
+	// absences needs a census too.
+	absences []trouble
 }
 
 func (x *Explorer) live(ctx context.Context, _ *http.Request) (page, error) {
@@ -110,6 +114,9 @@ func (x *Explorer) epochPage(ctx context.Context, e *pb.Epoch, h head, shown *pb
 		if err := x.record.study(ctx, shown, func(s *sealed) { view.Results = s.resultsAt(shown) }); err != nil {
 			return page{}, err
 		}
+	}
+	if e.GetSeal() != nil && !isSettled(e) {
+		view.Troubles, view.Counting = append(view.Troubles, view.Results.absences...), view.Results.Turnout == nil
 	}
 	live := !isSettled(e) || !view.Results.final
 	return page{template: "epoch", Title: fmt.Sprint("Epoch ", e.GetNumber()), Section: "Epochs", Data: view, Live: live, status: x.record.statusOf(e)}, nil
@@ -205,6 +212,7 @@ func resultsOf(e *pb.Epoch, s *sealed) results {
 	}
 	if hosts != nil && !hosts.partial {
 		r.Turnout, r.final = new(turnoutChart(e, hosts.members)), hosts.final
+		r.absences = absenceTroubles(e, hosts.members)
 	}
 	return r
 }

@@ -2,6 +2,7 @@ package explorer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -49,6 +50,29 @@ func outageTroubles(e *pb.Epoch) (found []trouble) {
 	}
 	if waitMs := e.GetSeedAt() - e.GetSealedAt(); waitMs > slowSeedMs {
 		report("keepers took %s to sign the seed.", span(waitMs))
+	}
+	return found
+}
+
+// absenceTroubles lists the classes of a sealed epoch in which much weight made no claim. Its summary shows that only once it is settled.
+func absenceTroubles(e *pb.Epoch, members []member) (found []trouble) {
+	all, absent := map[string]uint64{}, map[string]uint64{}
+	for _, m := range members {
+		all[m.Class] += m.Weight
+		if m.Score == 0 {
+			absent[m.Class] += m.Weight
+		}
+	}
+	for _, class := range slices.Sorted(maps.Keys(absent)) {
+		if share(absent[class], all[class]) <= muchUnbacked {
+			continue
+		}
+		whose := "the weight"
+		if class != protocol.MainClass {
+			whose += " of class " + class
+		}
+		text := fmt.Sprintf("In epoch %d, %s of %s made no claim.", e.GetNumber(), percent(absent[class], all[class]), whose)
+		found = append(found, trouble{text, fmt.Sprintf("/epochs/%d/hosts?show=all", e.GetNumber())})
 	}
 	return found
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -98,10 +97,15 @@ func TestAVerdictOpensByNameInAnExplorerThatStartsWithoutAQuorum(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnOpenEpochIsWellThoughAQuarterOfItsWeightMadeNoClaim(t *testing.T) {
+func TestAnOpenEpochIsNotWellIfAQuarterOfItsWeightMadeNoClaim(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
 	s := newSite(t, keepertest.Options{})
 	s.Seal(s.Hosts[1:]...)
-	knownbug.Want(t, !strings.Contains(textOf(s.fetch("/")), "All is well"), "the live page says that all is well")
+	if err := s.x.record.scanning.Acquire(t.Context(), 1); err != nil { // as another epoch's census would
+		t.Fatal(err)
+	}
+	s.deny(s.fetch("/").Body.String(), "All is well")
+	s.x.record.scanning.Release(1)
+	s.expect("/", http.StatusOK, "Not all is well", "25% of the weight made no claim")
 }
