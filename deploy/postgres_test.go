@@ -177,3 +177,18 @@ func TestThePostgreSQLCopyEqualsTheBooksAfterKillsAtAnyPoint(t *testing.T) {
 		}
 	}
 }
+
+func TestThePostgreSQLCopyHasTrueTotalsFromALaterEpochOn(t *testing.T) {
+	t.Parallel()
+	program, db := build(t), newPostgres(t)
+	c := keepertest.New(t, keepertest.Options{})
+	c.Play()
+	c.Play()
+	load := exec.Command("../examples/postgres/load.py", db.url(), "--network", c.Layout.Network(), "--from", "2", "--to", "2")
+	load.Env, load.Stderr = append(os.Environ(), "PATH="+filepath.Dir(program)), t.Output()
+	get(0, load.Run())
+	held := protocol.AllHeld(get(c.Client.Books(t.Context(), 2)).GetTotals())
+	if got := db.query("select sum(total) from accounts"); got != fmt.Sprint(held) {
+		t.Errorf("the accounts hold %s, and the books have %d", got, held)
+	}
+}

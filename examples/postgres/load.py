@@ -16,7 +16,7 @@ create table if not exists feed (cursor text collate "C" primary key, item jsonb
 create or replace view lines as select cursor, l.* from feed, jsonb_to_record(item)
   as l(epoch bigint, host text, name text, kind text, amount bigint, total bigint, "order" text)
   where item->>'type' = 'line';
-create or replace view accounts as select host, sum(amount) as total from lines group by host;
+create or replace view accounts as select distinct on (host) host, total::numeric from lines order by host, cursor desc;
 """
 # A loader that was killed may still have a commit under way, so an item may be there already.
 INSERT = "insert into feed select item->>'cursor', item from unnest(%s::jsonb[]) as item on conflict do nothing"
