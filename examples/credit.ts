@@ -37,8 +37,7 @@ await run(async () => {
     const signer = same(operator.public, network.operatorKey) ? undefined : operator.public;
     const order = create(OrderSchema, { id: values.id, epoch: epoch?.number, seenIndex: index, transfers, signer });
     order.signature = operator.sign(orderHash(keepers.networkId, order));
-    const { repeated } = await keepers.call(NodeService.method.postOrder, { order }, { signal });
-    await keepers.confirm(NodeService.method.postOrder, { order }, KEEPERS, signal);
+    const { repeated } = await keepers.confirm(order, KEEPERS, signal);
     console.log(repeated ? "already credited" : "credited");
   } catch (error) {
     throw signal.aborted

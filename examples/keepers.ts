@@ -8,13 +8,13 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromJsonString, toJsonString } from "@bufbuild/protobuf";
 import type { DescMessage, DescMethod, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { NodeService, RecordService } from "../verifier/gen/assay/v1/api_pb.js";
-import { Reason, type Keeper } from "../verifier/gen/assay/v1/record_pb.js";
+import { Reason, type Keeper, type Order } from "../verifier/gen/assay/v1/record_pb.js";
 import { RelayService, type Question } from "../verifier/gen/assay/v1/relay_pb.js";
 import { reason } from "../verifier/src/errors.js";
 import { at } from "../verifier/src/frame.js";
 import { Followed } from "./followed.js";
 import { answerIn, pathOf, questionOf, sealTo, type Method } from "./question.js";
-import { Refused, refusedBy, type WireError } from "./refusal.js";
+import { ifRefused, Refused, refusedBy, type WireError } from "./refusal.js";
 
 /** How long a server has to answer, on top of any time that the request lets it wait. */
 const ANSWER_MS = 5_000;
@@ -68,29 +68,37 @@ export class Keepers extends Followed {
     });
   }
 
-  /** Repeats a call with every keeper, and returns once so many have taken it. One keeper's word may be false. */
-  async confirm<In extends DescMessage, Out extends DescMessage>(
-    method: Method<In, Out>,
-    fields: MessageInitShape<In>,
-    count: number,
-    signal: AbortSignal,
-  ): Promise<void> {
+  /**
+   * Has an order carried out, and returns once so many keepers name the same short rows. A refusal takes two, since one
+   * keeper's word may be false. Only the first that is asked can tell whether the order is new, so `repeated` is a hint.
+   */
+  async confirm(order: Order, count: number, signal: AbortSignal): Promise<{ short: number[]; repeated: boolean }> {
+    const { postOrder } = NodeService.method;
+    const first = await this.call(postOrder, { order }, { signal }).catch(ifRefused);
     const done = new AbortController();
     const options = { signal: AbortSignal.any([signal, done.signal]) };
-    const callOne = (keeper: Keeper) =>
-      this.failOver(options.signal, (server) =>
+    const { members } = this;
+    const heard: string[] = [];
+    const answerIfAgreed = async (keeper: Keeper) => {
+      const said = await this.failOver(options.signal, (server) =>
         server.isRelay
-          ? this.ask(server, method, fields, options, [keeper])
-          : this.send(serverOf(keeper), method, fields, options),
-      );
-    let missing = Math.min(count, this.members.length);
-    const outcomes = await Promise.allSettled(
-      this.members.map(async (keeper) => {
-        await callOne(keeper);
-        if (--missing === 0) done.abort();
-      }),
-    );
-    if (missing > 0) throw outcomes.find((outcome) => outcome.status === "rejected")?.reason;
+          ? this.ask(server, postOrder, { order }, options, [keeper])
+          : this.send(serverOf(keeper), postOrder, { order }, options),
+      ).catch(ifRefused);
+      const [word, needed] =
+        said instanceof Refused ? [`refusal ${said.refusal.reason}`, 2] : [`short ${said.short.join()}`, count];
+      heard.push(word);
+      if (heard.filter((other) => other === word).length < Math.min(needed, members.length)) throw new Error(word);
+      return said;
+    };
+    const agreed = await Promise.any(members.map(answerIfAgreed))
+      .catch(() => Promise.reject(new Error("too few keepers give the same answer: send the order again")))
+      .finally(() => done.abort());
+    if (!(agreed instanceof Refused))
+      return { short: agreed.short, repeated: !(first instanceof Refused) && first.repeated };
+    // The repeat of a refused order may only be told that it is void.
+    if (first instanceof Refused && first.message !== agreed.message) agreed.message += `\nAt first: ${first.message}`;
+    throw agreed;
   }
 
   /** Runs attempt with one server after another, until it returns or is refused for good. */

@@ -16,6 +16,12 @@ export class Refused extends Error {
   }
 }
 
+/** Returns an error that is a refusal, and throws any other. */
+export function ifRefused(error: unknown): Refused {
+  if (error instanceof Refused) return error;
+  throw error;
+}
+
 /** The refusal in an error. Without one, only a request that could not be parsed is the sender's fault. */
 export function refusedBy({ code, message, details }: WireError): Refused {
   const detail = details?.find(({ type }) => type === RefusalSchema.typeName);
