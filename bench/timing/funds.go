@@ -49,7 +49,7 @@ func (m *market) ownerCommands() {
 	m.times("PostOrder, an owner adopts a machine", machines, func(i int) {
 		name := fmt.Sprint(ownerName, "/", i)
 		machine := protocol.Signer{Network: network, Key: keyFor(name)}
-		must(m.client.PostOrder(ctx, &pb.PostOrderRequest{OwnerOrder: owner.OwnerOrder(&pb.OwnerOrder{
+		must(m.client.CarryOut(ctx, &pb.PostOrderRequest{OwnerOrder: owner.OwnerOrder(&pb.OwnerOrder{
 			Nonce: uint64(i + 1), Epoch: 2, SeenIndex: seen, Machine: machine.Public(), Name: name, Allowance: &allowance,
 			Consent: machine.Consent(&pb.Consent{Epoch: 2, Owner: owner.Public()}),
 		})}))
