@@ -42,6 +42,9 @@ func (c *Client) hasCarriedOut(ctx context.Context, r *pb.PostOrderRequest) (boo
 		owner, err := c.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(o.GetOwner())})
 		return owner.GetAccount().GetNonce() >= o.GetNonce(), err
 	}
+	if r.GetOrder() == nil { // it only recalls one
+		return true, nil
+	}
 	now, err := c.GetSettings(ctx, &pb.GetSettingsRequest{OrderId: r.GetOrder().GetId()})
 	return now.GetOrder() != nil && protocol.FindRepeated(append(now.GetOtherOrders(), now.GetOrder()), r.GetOrder()) != nil, err
 }
