@@ -42,7 +42,6 @@ None of this was timed.
 ## What is left
 
 - A plain call is one server's word. No fix is possible for a caller that checks nothing.
-- Only the first keeper knows whether an order is a repeat, so it can falsify the count of rows that a command calls "done before". The order is carried out once either way.
 - The explorer checks no proof of a verdict, and may keep a settled epoch's summary from a lone keeper after its warning has gone.
 - Two relays can take their exports from one faulty keeper. The name of an account that opened and closed within one epoch is one server's word when a lease is repeated.
 - A frozen key's list of relays is still followed. Keepers would have to certify each list.

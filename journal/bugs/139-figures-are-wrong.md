@@ -57,4 +57,4 @@ It counted only keepers' sites, and asked no relay. Now it names a site that has
 - Without a quorum, a host's count of votes is given as "at least" (`TestWithoutAQuorumACountOfVotesIsOnlyTheLeast`).
 - Taking Go's escapes out of a claim's sentences failed a test, rightly: a name could then forge the rest of a sentence. Only the pages of accounts and owners show a ban's reason plain.
 
-**Open.** "All is well" rests on the epoch's counts, which show absent weight only at the settlement, and no keeper that was down (`TestKnownIssueAnOpenEpochIsWellThoughAQuarterOfItsWeightMadeNoClaim`).
+"All is well" of an open epoch was [mended later](three-answers-to-readers.md).
