@@ -30,8 +30,10 @@ One keeper at first queued 30 MB of large batches where under 3 were needed. Onc
 
 ## Not built
 
-A window on unacknowledged bytes would need no measure of delay. But it must start small, which costs far links several round trips at each seal. The chosen limit exists only once a lane has been backed up for 0.6 s, at under 512 KiB/s, with 80 ms of queue, and is gone 7 s after the queue is.
+A window on unacknowledged bytes would need no measure of delay. But it must start small, which costs far links several round trips at each seal. The chosen limit exists only once a lane has been backed up for 0.6 s, at under 128 KiB/s, with 80 ms of queue, and is gone 7 s after the queue is.
 
 ## What stays
 
 The figures come from the sender's socket, on Linux. Behind a TCP forwarder they show the way to the forwarder, so no lane is paced, and one counts as busy only once the forwarder's buffers are full.
+
+No run has had idle cores, so the aim of twice the bytes' time is not shown. Starved runs took 2.3 to 2.6 times. With a limit of 512 KiB/s, one such run on 30 Mbit/s took 16 s beside 9 for 89479f2f. So the limit went down to 128 KiB/s, which has not been played.

@@ -22,7 +22,7 @@ const (
 	longQueue  = 80 * time.Millisecond
 	driftParts = 100
 	// No lane is limited to over fastPace, at which TCP does well enough, or to under leastPace, at which its receiver still hears it.
-	leastPace, fastPace = 10 << 10, 512 << 10
+	leastPace, fastPace = 10 << 10, 128 << 10
 	// Others may have made the queue, so a lane keeps one part in keptParts of the pace that TCP gave it.
 	keptParts = 4
 	// A long queue takes one part in cutParts off the limit, once in paceLooks. A short one adds one part in raiseParts at each look.
