@@ -42,6 +42,7 @@ None of this was timed.
 
 ## What is left
 
+- On the real programs, after an outage that restarts the work, hosts began up to 1.1 s late in two runs, where it had been 3.1 s. The worst lost 4.4 and 6.7% of 20 s, on heavily loaded cores. The cause was not traced. One suspect is the pause between a host's tries to reach keepers that were down.
 - If all of a host's servers freeze, a challenge with no set time waits until its streams are late.
 - Keepers still reopen a dead feed of signatures only after 20 s, so posts have no acknowledgement meanwhile, and hosts of version 7 stay deaf.
 - The work still starts again after [an outage just after the challenge](103c-late-challenges.md). That is a rule of the ledger, and this release changes none.
