@@ -36,4 +36,4 @@ A window on unacknowledged bytes would need no measure of delay. But it must sta
 
 The figures come from the sender's socket, on Linux. Behind a TCP forwarder they show the way to the forwarder, so no lane is paced, and one counts as busy only once the forwarder's buffers are full.
 
-No run has had idle cores, so the aim of twice the bytes' time is not shown. Starved runs took 2.3 to 2.6 times. With a limit of 512 KiB/s, one such run on 30 Mbit/s took 16 s beside 9 for 89479f2f. So the limit went down to 128 KiB/s, which has not been played.
+No run has had idle cores, so the aim of twice the bytes' time is not shown. Starved runs took 2.3 to 2.6 times. With a limit of 512 KiB/s, one such run on 30 Mbit/s took 16 s beside 9 for 89479f2f. A second pair took 4 and 5 s. The limit went down to 128 KiB/s all the same. With that, all 1,000 claims were accepted after 54 s and 16 MB on 3 Mbit/s, and after 5 s on 30.
