@@ -92,5 +92,10 @@ func Miscompiled(unit puzzle.Unit, hasBug bool) puzzle.Unit {
 	return unit
 }
 
-// Dawdle takes as long as some samples would on a keeper that is short of cores.
-func Dawdle(samples int) { time.Sleep(time.Duration(samples) * 10 * time.Millisecond) }
+// Dawdle takes as long as some samples would on a keeper that is short of cores, and returns that time.
+func Dawdle(samples int) time.Duration {
+	const each = 10 * time.Millisecond
+	took := time.Duration(samples) * each
+	time.Sleep(took)
+	return took
+}

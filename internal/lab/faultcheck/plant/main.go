@@ -17,7 +17,7 @@ import (
 )
 
 // slowSamples is no bug. Keepers take so long over a sample that they call second committees, which the cheap puzzle never needs.
-var slowSamples = bt.Rewrite("time-samples", "$note($took, $samples)", "inject.Dawdle($samples); $0")
+var slowSamples = bt.Rewrite("time-samples", "$note($took, $samples)", "$note($took+inject.Dawdle($samples), $samples)")
 
 var bugs = map[string][]bt.Mutation{
 	"slow-samples":    {slowSamples},
