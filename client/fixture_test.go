@@ -79,6 +79,9 @@ type mock struct {
 	denies         func() bool
 	claims, probes atomic.Int32
 	open           atomic.Uint64
+
+	// posesAs is the ID that it gives in its status, if that is not its own.
+	posesAs atomic.Uint64
 }
 
 func must[T any](t testing.TB) func(T, error) T {
@@ -244,6 +247,9 @@ func refuse(refusal *pb.Refusal) error {
 
 func (m *mock) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
 	m.probes.Add(1)
+	if other := m.posesAs.Load(); other != 0 {
+		return &pb.GetStatusResponse{Keeper: other, Ready: true}, nil
+	}
 	if m.cutOff.Load() {
 		return &pb.GetStatusResponse{Keeper: m.id}, nil
 	}

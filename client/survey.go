@@ -78,11 +78,15 @@ func report(ctx context.Context, keepers []*pb.Keeper, timeout time.Duration, re
 		r := &pb.NetworkStatus_Report{Keeper: k.GetId(), Address: k.GetAddress()}
 		reports = append(reports, r)
 		asking.Go(func() {
-			var err error
-			if r.Status, err = reach(k.GetId()).GetStatus(ctx, new(pb.GetStatusRequest)); errors.Is(err, context.DeadlineExceeded) {
+			switch status, err := reach(k.GetId()).GetStatus(ctx, new(pb.GetStatusRequest)); {
+			case errors.Is(err, context.DeadlineExceeded):
 				r.Error = fmt.Sprintf("keeper %d at %s gave no answer in %v", k.GetId(), k.GetAddress(), timeout)
-			} else if err != nil {
+			case err != nil:
 				r.Error = err.Error()
+			case status.GetKeeper() != k.GetId(): // or what it says of itself would be held against another
+				r.Error = fmt.Sprintf("keeper %d at %s calls itself keeper %d", k.GetId(), k.GetAddress(), status.GetKeeper())
+			default:
+				r.Status = status
 			}
 		})
 	}

@@ -79,8 +79,8 @@ answers. What could be copied is kept.` + placeHelp,
 				return badIfDamaged(err)
 			}
 		}
-		b.AtLeast = max(survey.GetEpoch().GetNumber(), 1) - 1
-		b.Witness = furthestOf(survey)
+		b.Witness = witnessOf(survey)
+		b.AtLeast = max(b.Witness.GetEpoch().GetNumber(), 1) - 1
 		if err = b.Update(cmd.Context(), *data, *keep); err == nil && !survey.GetReady() {
 			err = errUnconfirmed
 		}
@@ -126,6 +126,17 @@ func surveyKeepers(ctx context.Context, file *networkFile) (*pb.NetworkStatus, e
 	}
 	defer c.Close()
 	return c.Survey(ctx, statusTimeout), nil
+}
+
+// witnessOf returns how far a backup must reach: to the latest epoch and order that any keeper knows, so that none can hide one.
+func witnessOf(survey *pb.NetworkStatus) *pb.GetStatusResponse {
+	furthest := furthestOf(survey)
+	witness := &pb.GetStatusResponse{Term: furthest.GetTerm(), Commit: furthest.GetCommit(), Epoch: new(pb.Epoch)}
+	for _, report := range reportsOf(survey) {
+		witness.Epoch.Number = max(witness.GetEpoch().GetNumber(), report.GetStatus().GetEpoch().GetNumber())
+		witness.BookedIndex = max(witness.GetBookedIndex(), report.GetStatus().GetBookedIndex())
+	}
+	return witness
 }
 
 func keeperRestoreCommand(file *networkFile) *cobra.Command {

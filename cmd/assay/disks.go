@@ -38,20 +38,25 @@ func disksOf(status *pb.NetworkStatus) (disks []*pb.GetStatusResponse) {
 	return disks
 }
 
-// diskLag returns how much earlier than the furthest of the disks one of them was last written, at least, and a sentence that says so.
+// diskLag returns how much earlier than any further disk one of them was last written, at least, and a sentence that says so.
 // The sentence is empty for less than a second, by which sound disks differ when their keepers stop together.
 func diskLag(s *pb.GetStatusResponse, disks []*pb.GetStatusResponse) (time.Duration, string) {
-	furthest := slices.MaxFunc(disks, compareDisks)
-	gap := time.Duration(furthest.GetDiskStamp()-s.GetDiskStamp()) * time.Millisecond
+	latest := s
+	for _, other := range disks {
+		if compareDisks(s, other) < 0 && other.GetDiskStamp() > latest.GetDiskStamp() {
+			latest = other
+		}
+	}
+	gap := time.Duration(latest.GetDiskStamp()-s.GetDiskStamp()) * time.Millisecond
 	earlier := gap
 	if s.GetEpoch().GetPhase() == pb.Phase_PHASE_WAITING {
 		earlier -= core.IdleTick
 	}
-	if compareDisks(s, furthest) >= 0 || earlier < time.Second {
+	if earlier < time.Second {
 		return 0, ""
 	}
 	return earlier, fmt.Sprintf("keeper %d's disk ends %v before keeper %d's. Unless it stopped at least %v earlier, it is an old copy",
-		s.GetKeeper(), gap.Round(time.Second), furthest.GetKeeper(), earlier.Round(time.Second))
+		s.GetKeeper(), gap.Round(time.Second), latest.GetKeeper(), earlier.Round(time.Second))
 }
 
 // diskNotes warns of disks that may be old copies, while the record waits for

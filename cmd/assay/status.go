@@ -120,8 +120,8 @@ func checkOneHistory(status *pb.NetworkStatus) error {
 		for _, other := range disks {
 			votesApart := slices.Contains(other.GetMembers(), other.GetKeeper()) && !slices.Contains(few.GetMembers(), other.GetKeeper())
 			if votesApart && other.GetRoster().GetGeneration() > few.GetRoster().GetGeneration() {
-				return fmt.Errorf("there are two histories: keeper %d serves from a disk that is from before keeper %d joined; "+
-					"stop it, and start it with an empty data folder and the present network file", few.GetKeeper(), other.GetKeeper())
+				return exitError{exitBadAnswer, fmt.Errorf("there are two histories: keeper %d serves from a disk that is from before keeper %d joined; "+
+					"stop it, and start it with an empty data folder and the present network file", few.GetKeeper(), other.GetKeeper())}
 			}
 		}
 	}

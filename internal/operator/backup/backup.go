@@ -27,7 +27,7 @@ type Backup struct {
 
 	// AtLeast is how many epochs the network is known to have settled. The caller may set it before Update.
 	AtLeast uint64
-	// Witness is the status of the keeper that is furthest, if the caller sets it. Update then copies every order that this has seen.
+	// Witness says how far the keepers have come, if the caller sets it. Update then copies every order that they have seen.
 	Witness *pb.GetStatusResponse
 	// KeepersBucket is the bucket of the keeper whose data folder is read. The caller sets it if that has one.
 	KeepersBucket *bucket.Bucket
