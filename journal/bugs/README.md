@@ -315,6 +315,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 135 | [`go-live` misread files](135-go-live-misread-files.md) |
 | 136 | [Guards on orders had gaps](136-gaps-in-guards.md) |
 | 137 | [One keeper's word was still taken](137-one-keepers-word.md) |
+| 137 | [Commands took one keeper's status for the network's](137c-one-keepers-status.md) |
 | 140 | [Root emptied a file through a link in the payouts folder](140-root-emptied-a-file-through-the-payouts-folder.md) |
 | 147 | [Payouts stopped, and no alert fired](147-payouts-stopped-with-no-alert.md) |
 | new | [One keeper could forge an order](one-keeper-forges-an-order.md) |
