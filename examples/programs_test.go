@@ -251,7 +251,7 @@ func (m *market) creditOnce() {
 	get(0, os.WriteFile(damaged, []byte(text), 0o600))
 	for want, cmd := range map[string]*exec.Cmd{
 		"CONFLICT":       tool(operator, "invoice-1", "1"),
-		"BAD_SIGNATURE":  tool(filepath.Join(m.dir, "host.key"), "invoice-2", "1"),
+		"WRONG_KEY":      tool(filepath.Join(m.dir, "host.key"), "invoice-2", "1"),
 		"is damaged":     tool(damaged, "invoice-2", "1"),
 		"decimal digits": tool(operator, "invoice-2", "0x10"),
 	} {
