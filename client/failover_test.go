@@ -55,7 +55,7 @@ func TestEachPausedKeeperIsLeftAsSoonAsTheFirst(t *testing.T) {
 }
 
 func TestLongPollDoesNotWaitOutASecondKeeperThatIsGone(t *testing.T) {
-	virtual(t, func(t *testing.T) {
+	byPollAndWatch(t, loneWait, func(t *testing.T, poll pollFunc, slack time.Duration) {
 		const wait = 5 * time.Second
 		network, mocks := startMocks(t, 3)
 		c, preferred := newClient(t, network, mocks, Options{})
@@ -65,14 +65,14 @@ func TestLongPollDoesNotWaitOutASecondKeeperThatIsGone(t *testing.T) {
 		}
 		start := time.Now()
 		_, err := poll(t, c, &pb.WatchRequest{WaitMs: wait.Milliseconds()})
-		if err != nil || time.Since(start) > wait+6*time.Second {
+		if err != nil || time.Since(start) > wait+6*time.Second+slack {
 			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
 		}
 	})
 }
 
 func TestLongPollLeavesAKeeperThatAnotherCallHasFoundSilent(t *testing.T) {
-	virtual(t, func(t *testing.T) {
+	byPollAndWatch(t, loneWait, func(t *testing.T, poll pollFunc, slack time.Duration) {
 		network, mocks := startMocks(t, 2)
 		c, preferred := newClient(t, network, mocks, Options{})
 		must[*pb.WatchResponse](t)(poll(t, c, new(pb.WatchRequest)))
@@ -80,7 +80,7 @@ func TestLongPollLeavesAKeeperThatAnotherCallHasFoundSilent(t *testing.T) {
 		go func() { _ = claim(t, c) }()
 		start := time.Now()
 		_, err := poll(t, c, &pb.WatchRequest{WaitMs: 25_000})
-		if err != nil || time.Since(start) > 3*time.Second {
+		if err != nil || time.Since(start) > 3*time.Second+slack {
 			t.Errorf("after %v of virtual time: %v", time.Since(start), err)
 		}
 	})
@@ -268,7 +268,7 @@ func TestEveryCallLeavesTwoKeepersThatAreCutOff(t *testing.T) {
 	testmode.Full(t)
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			virtual(t, func(t *testing.T) {
+			byPollAndWatch(t, secondWait, func(t *testing.T, poll pollFunc, slack time.Duration) {
 				random := rand.New(rand.NewPCG(seed, 1))
 				network, mocks := startMocks(t, 5)
 				c, preferred := newClient(t, network, mocks, Options{Patience: time.Hour})
@@ -292,7 +292,7 @@ func TestEveryCallLeavesTwoKeepersThatAreCutOff(t *testing.T) {
 				}
 				err := claim(t, c)
 				calls.Wait()
-				if err != nil || time.Since(start) > 6*time.Second {
+				if err != nil || time.Since(start) > 6*time.Second+slack {
 					t.Errorf("the last call ended after %v of virtual time: %v", time.Since(start), err)
 				}
 			})

@@ -71,6 +71,8 @@ type mock struct {
 	onReceipt func(*pb.Receipt)
 	roster    *pb.Roster
 	relays    *pb.RelayList
+	// reaches has the keepers, in the order of their IDs, that answer a relay's questions by name. Without them it answers all itself.
+	reaches []*mock
 	// onWatch gives a relay's answer to Watch.
 	onWatch func(context.Context) *pb.WatchResponse
 	// onQuestion, if set, sees each question to a relay first.
@@ -311,7 +313,11 @@ func (m *mock) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskResponse, erro
 	if r.GetQuestion().GetKeeper() != 0 && m.denies != nil && m.denies() {
 		return &pb.AskResponse{KeeperGone: true}, nil
 	}
-	attestation := &pb.Attestation{Keeper: m.id}
+	keeper := m
+	if named := r.GetQuestion().GetKeeper(); named != 0 && m.reaches != nil {
+		keeper = m.reaches[named-1]
+	}
+	attestation := &pb.Attestation{Keeper: keeper.id}
 	if r.GetQuestion().GetProcedure() != assayv1connect.NodeServiceWatchProcedure {
 		if _, err := m.PostClaim(ctx, nil); err != nil {
 			return nil, err
@@ -322,7 +328,7 @@ func (m *mock) Ask(ctx context.Context, r *pb.AskRequest) (*pb.AskResponse, erro
 		attestation.Epoch, _ = proto.Marshal(watched.GetEpoch())
 	}
 	tree := envelope.NewTree([]*pb.Question{r.GetQuestion()}, []*pb.ForwardResponse_Item{{Answer: new(pb.Answer)}})
-	return &pb.AskResponse{Answer: new(pb.Answer), Attestation: envelope.Attest(m.signer, attestation, tree), Path: tree.Path(0)}, nil
+	return &pb.AskResponse{Answer: new(pb.Answer), Attestation: envelope.Attest(keeper.signer, attestation, tree), Path: tree.Path(0)}, nil
 }
 
 func (m *mock) PostBallot(_ context.Context, r *pb.PostBallotRequest) (*pb.PostBallotResponse, error) {

@@ -44,15 +44,22 @@ func TestARelayThatSitsOnNewsIsLeft(t *testing.T) {
 		"it held the question": {signedAt: now, seedAt: now - 20_000, left: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			virtual(t, func(t *testing.T) {
+			byPollAndWatch(t, 0, func(t *testing.T, poll pollFunc, _ time.Duration) {
 				network, mocks := startRelays(t, 2)
 				c, preferred := newClient(t, network, mocks, Options{})
 				c.signed.noteTime(now-took.Milliseconds(), time.Now())
 				c.signed.noteEpoch(&pb.Epoch{SealedAt: 1, Params: &pb.Params{ValidationMs: patienceParts * patience.Milliseconds()}}, 0)
-				preferred[0].onWatch = func(context.Context) *pb.WatchResponse {
-					time.Sleep(took)
-					epoch := &pb.Epoch{SealedAt: 1, SeedAt: test.seedAt, Params: &pb.Params{ValidationMs: patienceParts * patience.Milliseconds()}}
-					return &pb.WatchResponse{Epoch: epoch, Now: test.signedAt}
+				epoch := &pb.Epoch{SealedAt: 1, SeedAt: test.seedAt, Params: &pb.Params{ValidationMs: patienceParts * patience.Milliseconds()}}
+				pollEnd := time.Now().Add(took)
+				for _, m := range mocks {
+					m.reaches = mocks
+					m.onWatch = func(context.Context) *pb.WatchResponse {
+						if m == preferred[0] && time.Now().Before(pollEnd) {
+							time.Sleep(took)
+							return &pb.WatchResponse{Epoch: epoch, Now: test.signedAt}
+						}
+						return &pb.WatchResponse{Epoch: epoch, Now: now + time.Since(pollEnd).Milliseconds()}
+					}
 				}
 				must[*pb.WatchResponse](t)(poll(t, c, &pb.WatchRequest{WaitMs: took.Milliseconds()}))
 				time.Sleep(patience)

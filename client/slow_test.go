@@ -13,6 +13,17 @@ func poll(t *testing.T, c *Client, r *pb.WatchRequest) (*pb.WatchResponse, error
 	return c.watching(r)(t.Context(), c)
 }
 
+type pollFunc func(*testing.T, *Client, *pb.WatchRequest) (*pb.WatchResponse, error)
+
+// byPollAndWatch runs a test in virtual time with one keeper's poll, and with all of Watch, which may take secondWord longer.
+func byPollAndWatch(t *testing.T, secondWord time.Duration, test func(t *testing.T, poll pollFunc, slack time.Duration)) {
+	watch := func(t *testing.T, c *Client, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+		return c.Watch(t.Context(), r)
+	}
+	t.Run("poll", func(t *testing.T) { virtual(t, func(t *testing.T) { test(t, poll, 0) }) })
+	t.Run("Watch", func(t *testing.T) { virtual(t, func(t *testing.T) { test(t, watch, secondWord) }) })
+}
+
 // settle makes a client's first call, and waits until its check of the roster has left no other connection.
 func settle(t *testing.T, c *Client) {
 	must[*pb.WatchResponse](t)(poll(t, c, new(pb.WatchRequest)))
@@ -110,6 +121,22 @@ func TestStarvedKeeperIsLeftAfterALatePoll(t *testing.T) {
 			if home := c.route.current(); home.id != test.home.id {
 				t.Errorf("after a poll of %v the client is at keeper %d", test.delay, home.id)
 			}
+		}
+	})
+}
+
+// Watch asks again after its poll, and a keeper that is as slow over that question is left for it.
+func TestWatchLeavesNoKeeperWhosePollAloneIsNearlyLate(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startMocks(t, 3)
+		c, preferred := newClient(t, network, mocks, Options{})
+		settle(t, c)
+		preferred[0].delay.Store(int64(2200 * time.Millisecond))
+		time.AfterFunc(2199*time.Millisecond, func() { preferred[0].delay.Store(0) })
+		must[*pb.WatchResponse](t)(c.Watch(t.Context(), &pb.WatchRequest{WaitMs: 2000}))
+		time.Sleep(100 * time.Millisecond)
+		if home := c.route.current(); home.id != preferred[0].id {
+			t.Errorf("the client is at keeper %d", home.id)
 		}
 	})
 }
