@@ -115,6 +115,7 @@ func (x *incident) add(past *pastEpoch) error {
 		t.follow(past, key)
 		if number == x.first && x.first > 1 && x.isOther {
 			t.takeOtherPace()
+			t.takeOtherDips()
 		}
 		classes[t.class] = append(classes[t.class], t)
 	}

@@ -51,6 +51,12 @@ func TestUnevenScoresAreNoLoss(t *testing.T) {
 	wantPricedRightly(t, story{first: 6, last: 8, harm: []mishap{unharmed, cutOff, unharmed}, vary: wobbles})
 }
 
+// These are a real host's scores on a busy machine, scaled down.
+func TestADipThatAHostHasOftenHadIsNoSureLoss(t *testing.T) {
+	swings := func(epoch uint64, scores []uint64) { scores[0] = []uint64{900, 530, 600, 1490, 1000, 700}[(epoch-1)%6] }
+	wantPricedRightly(t, story{first: 6, last: 6, harm: []mishap{unharmed, cutOff, unharmed}, vary: swings, unpriced: []int{0}})
+}
+
 func TestAnUnevenHostIsPricedAtItsUsualPace(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()

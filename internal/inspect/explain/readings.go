@@ -52,6 +52,16 @@ func (t *twin) takeOtherPace() {
 	}
 }
 
+// takeOtherDips reads any pace as ordinary if two of the usual epochs had no more, however unlike the median those were.
+func (t *twin) takeOtherDips() {
+	if len(t.paces) < 2 {
+		return
+	}
+	if second := slices.Sorted(slices.Values(t.paces))[1]; second < t.least {
+		t.least, t.doubt = second, cmp.Or(t.doubt, "it had had such low scores before")
+	}
+}
+
 // agreed returns what two readings of an incident both show.
 func agreed(one, other *incident, later []*pb.Epoch) (p Prices) {
 	one.finish(later)
