@@ -112,11 +112,13 @@ func TestLossesByTimesCoverTheEpochInWhichTheIncidentEnded(t *testing.T) {
 	t.Parallel()
 	c := keepertest.New(t, keepertest.Options{})
 	c.Play()
-	open := c.RunTo(2, pb.Phase_PHASE_WORK)
-	at := func(afterMs int64) string { return time.UnixMilli(open.GetWorkAt() + afterMs).Format(time.RFC3339Nano) }
-	c.RunPast(open.GetWorkAt() + 2)
+	// Until the seal, keepers that a busy machine holds up can put the work off, or start it again.
+	e := c.Seal(c.Hosts[:3]...)
+	at := func(afterMs int64) string { return time.UnixMilli(e.GetWorkAt() + afterMs).Format(time.RFC3339Nano) }
 	expectOn(t, c, lossesCommand(), exitBadInput, "is not settled yet", "--from", at(1), "--to", at(2))
-	playWith(c, c.Hosts[:3]...)
+	c.Open(e, c.Hosts[:3]...)
+	c.Vote(e, c.Hosts[:3]...)
+	c.RunTo(3, pb.Phase_PHASE_WORK)
 	expectOn(t, c, lossesCommand(), 0, "host-3", "--from", at(1), "--to", at(2))
 }
 
