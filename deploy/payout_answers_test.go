@@ -56,3 +56,31 @@ func TestWhatIsLeftOfTheLimitGoesByTheRecordsClock(t *testing.T) {
 	p.wantExit("pay --payments-key small.key", 0, "Sent 40")
 	p.wantAllPaid(earned)
 }
+
+// firstID has a script read the ID of the first payment into $id.
+const firstID = `id=$(grep -Eom1 '"id":"[0-9a-f]{32}"' payouts/00000001.payout | cut -d'"' -f4); `
+
+func TestAnAnswersIDIsPlacedOrRefused(t *testing.T) {
+	t.Parallel()
+	p, _ := newPayerOwing(t, 1)
+	p.wantExit("echo 0 >takes; pay", 4, "has not taken it")
+	for _, slip := range []string{"${id:1}", "${id:1}0", "${id:1}0"} {
+		p.wantExit(firstID+"rm -f takes; pay --settled "+slip, 4, "has no such payment")
+	}
+	p.wantExit(firstID+"cp -a payouts copy; pay --settled ${id^^}", 0, "Sent 0")
+	p.wantExit("rm -r payouts; mv copy payouts; pay", 4, "the record has a --settled")
+	p.wantExit(firstID+"pay --send ${id:0:8}-${id:8}", 0, "Sent 100")
+}
+
+func TestAReturnThatWasPutRightByHandIsNotCredited(t *testing.T) {
+	t.Parallel()
+	p, _ := newPayerOwing(t, 1)
+	p.wantExit("pay && cp -a payouts copy && sed -i s/sent/returned/ bank.log && pay --bounce-key ''", 4, "is not credited")
+	p.wantExit("pay --settled 1", 4, "is not credited while --settled")
+	p.wantExit(firstID+"pay --settled $id", 0, "Returned 0")
+	p.wantExit("pay", 0, "Returned 0")
+	p.wantExit("rm -r payouts; cp -a copy payouts; pay", 4, "may have been credited already")
+	// An answer cannot be meant for a return that no run has told of.
+	p.wantExit(firstID+"rm -r payouts; mv copy payouts; pay --settled $id --anew again", 4, "may have been credited already")
+	p.wantExit(firstID+"pay --return-to ${id^^}=$(cut -d, -f2 bank.log)", 0, "Returned 100")
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"kestrelgrid.example/assay/internal/support/canon"
 )
@@ -23,9 +24,12 @@ func markID(kind string, texts ...string) string {
 }
 
 // settledID is that of the mark which keeps every folder from sending a payment.
-func settledID(payment string) string { return markID("settled", payment) }
+func settledID(payment string) string { return markID("settled", plainID(payment)) }
 
 func (r *run) takeAnswers(ctx context.Context) (err error) {
+	if err := r.checkSettled(ctx); err != nil {
+		return err
+	}
 	if r.answers.send, err = r.useUp(ctx, "--send", r.Send); err != nil {
 		return err
 	}
@@ -37,11 +41,59 @@ func (r *run) takeAnswers(ctx context.Context) (err error) {
 	return cmp.Or(askAll(byID, func(_ int, id string) error { return r.Payer.Mark(ctx, settledID(id)) })...)
 }
 
+// checkSettled refuses a new item of --settled that names nothing. After a slip of the hand, the payment that was meant would be sent.
+func (r *run) checkSettled(ctx context.Context) error {
+	unknown, err := r.unknownOf(r.Settled)
+	if err != nil {
+		return err
+	}
+	for _, item := range unknown {
+		past, err := r.Payer.PastDebit(ctx, r.answerID("--settled", item))
+		if err != nil {
+			return err
+		}
+		if past == nil {
+			return fmt.Errorf("--settled %.100q: %s has no such payment or payout, so this run has paid nothing", item, r.Dir)
+		}
+	}
+	return nil
+}
+
+// unknownOf returns the items that are no numbers, and no ID that the folder has.
+func (r *run) unknownOf(given Choice) (Choice, error) {
+	unknown := slices.DeleteFunc(slices.Clone(given), func(item string) bool {
+		_, _, isSpan := spanOf(strings.TrimPrefix(item, numberedPrefix))
+		return isSpan
+	})
+	headings, err := r.folder.headings()
+	for _, h := range slices.Backward(headings) {
+		if len(unknown) == 0 {
+			break
+		}
+		has := map[string]bool{}
+		if p, err := r.folder.load(h); err == nil { // the run names a file that it needs, and cannot read
+			for _, m := range p.payments {
+				has[plainID(m.ID)] = true
+			}
+		}
+		unknown = slices.DeleteFunc(unknown, func(item string) bool { return has[plainID(item)] || item == h.ID || slices.Contains(h.Needed, item) })
+	}
+	return unknown, err
+}
+
+// answerID is that of the mark which uses an item up, however a payment's ID is spelt in it.
+func (r *run) answerID(flag, item string) string {
+	if idForm.MatchString(plainID(item)) {
+		item = plainID(item)
+	}
+	return markID("answer", flag, item, r.Anew)
+}
+
 // useUp returns the items of a flag that were not on the record, and now are.
 func (r *run) useUp(ctx context.Context, flag string, given Choice) (fresh Choice, _ error) {
 	isFresh := make([]bool, len(given))
 	errs := askAll(given, func(i int, item string) error {
-		id := markID("answer", flag, item, r.Anew)
+		id := r.answerID(flag, item)
 		past, err := r.Payer.PastDebit(ctx, id)
 		if err != nil || past != nil {
 			return err

@@ -212,7 +212,7 @@ func (r *run) lookUp(ctx context.Context, p *payout, payments []*payment, known 
 	errs := askAll(payments, func(i int, m *payment) error {
 		credit, err := r.creditOf(ctx, p, m)
 		found[i] = known[m].with(credit)
-		if err != nil || !found[i].isUnsent() {
+		if err != nil || !found[i].isUnsent() && judge(found[i]).step != giveBack {
 			return err
 		}
 		mark, err := r.Payer.PastDebit(ctx, settledID(m.ID))
@@ -233,6 +233,12 @@ func (r *run) note(p *payout, m *payment, v verdict) step {
 	if v.step == send && r.heedSettled(p, m) {
 		return rest
 	}
+	if v.step == giveBack && m.State == bounced && r.heirOf(m) == "" && r.answers.settled.hasPayout(p.heading) {
+		r.unfinished("%s is not credited while --settled covers it: give --settled with its ID if it was put right by hand, or else leave it out", describe(p, m))
+		return rest
+	}
+	// An answer that was given before a return was known may rest on the payment having arrived.
+	isNewReturn := v.state == bounced && m.State != bounced && p.Number > 0
 	if v.state != m.State {
 		m.State, p.LastNews = v.state, r.now
 		if m.State == sent {
@@ -243,7 +249,7 @@ func (r *run) note(p *payout, m *payment, v verdict) step {
 	switch {
 	case v.why == "":
 		return v.step
-	case r.answers.settled.has(p, m):
+	case r.answers.settled.has(p, m) && !isNewReturn:
 		m.Settled = v.why
 		return rest
 	case v.step == dispute:

@@ -65,7 +65,7 @@ func askAll[T any](items []T, ask func(int, T) error) []error {
 }
 
 // heirOf returns the account that the operator has chosen for a payment's return, if any.
-func (r *run) heirOf(m *payment) string { return cmp.Or(r.ReturnTo[m.ID], m.ReturnedTo) }
+func (r *run) heirOf(m *payment) string { return cmp.Or(r.heirs[plainID(m.ID)], m.ReturnedTo) }
 
 // otherHeirOf is heirOf, but empty for the payment's own key. That may have no account left, and a credit by key opens one.
 func (r *run) otherHeirOf(m *payment) string {

@@ -121,7 +121,7 @@ func (f facts) contradiction() string {
 
 // weighReturn is for a payment that has come back, and whose return the record does not show.
 func (f facts) weighReturn() verdict {
-	mayBeCredited := f.record.credit == otherCredit || f.isScripts || f.file.Settled != ""
+	mayBeCredited := f.record.credit == otherCredit || f.isScripts || f.file.Settled != "" || f.record.isSettled
 	if mayBeCredited && !f.hasHeir {
 		return verdict{bounced, name, "has returned it, and it may have been credited already: give --settled if so, or else --return-to"}
 	}

@@ -63,11 +63,15 @@ func faultsOfSending(f facts, v verdict) map[string]bool {
 func faultsOfReturns(f facts, v verdict) map[string]bool {
 	was := f.file.State
 	saysReturned := f.bank != nil && f.bank.state == bounced && f.bank.amount == amount
+	isSettled := f.file.Settled != "" || f.record.isSettled
 	return map[string]bool{
 		"a return needs the bank's word, or the operator's once the bank is silent": v.step == giveBack && !saysReturned &&
 			(f.bank != nil || was != bounced && was != returned && !f.hasHeir),
 		"no return is credited twice": v.step == giveBack && (f.record.credit == itsReturn || f.record.credit == otherCredit && !f.hasHeir),
-		"a plain return is credited":  saysReturned && f.record.credit == noCredit && !f.isScripts && f.file.Settled == "" && v.step != giveBack,
+		"a plain return is credited":  saysReturned && f.record.credit == noCredit && !f.isScripts && !isSettled && v.step != giveBack,
+		"a settled one is not":        v.step == giveBack && isSettled && !f.hasHeir && was != returned,
+		"the operator's word credits no payment that would be sent, or is settled": v.step == giveBack && f.bank == nil && was == debited &&
+			(f.file.Settled != "" || maySend(f.record, nil, f.vouched)),
 	}
 }
 

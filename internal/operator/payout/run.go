@@ -76,6 +76,8 @@ type run struct {
 	networkID []byte
 	network   string
 	answers   answers
+	// heirs is ReturnTo by plainID.
+	heirs map[string]string
 	// missing has the IDs of the payouts whose files are needed, and gone.
 	missing []string
 	// now is the record's time, as it was last read.
@@ -104,7 +106,10 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	id := protocol.NetworkID(config.Payer.Client.Network())
 	r := &run{
 		Config: config, folder: folder(config.Dir), networkID: id, network: fmt.Sprintf("%x", id),
-		orders: orderIDs{has: map[string]bool{}}, cameBack: map[key]bool{},
+		orders: orderIDs{has: map[string]bool{}}, cameBack: map[key]bool{}, heirs: map[string]string{},
+	}
+	for payment, account := range config.ReturnTo {
+		r.heirs[plainID(payment)] = account
 	}
 	err = r.pass(ctx)
 	since, unread := r.folder.dueSince()
