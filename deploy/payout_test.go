@@ -121,6 +121,7 @@ func TestNoRunSucceedsWhileTheBankDisagreesWithADebit(t *testing.T) {
 		p.wantExit("echo "+lie+" >lies; pay", 4, text)
 		p.wantExit("rm lies; pay", 0, "Sent 0 (payments: 0). Returned 0")
 	}
+	p.settle() // or the next look might not be after the last news, as the clock has stood still
 	p.wantExit("cp bank.log books; sed -i 1d bank.log; pay", 4, "no longer reports it")
 	p.settle()
 	p.wantExit("pay --watch 0s", 0, "Sent 0")
