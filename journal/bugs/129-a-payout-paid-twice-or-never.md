@@ -16,7 +16,7 @@
 | One wrong clock ended the watch. | All times are the record's. | the same |
 | Two networks gave two payments one ID. | The debit and the ID cover the network. | `TestTwoNetworksPayThroughOneBank` |
 
-`TestTheRuleHoldsInEveryStateOfRecordBankAndFolder` checks 15,360 cases of the rule. `TestNoPaymentGoesTwiceOrIsLostUnsaidWhateverGoesWrong` plays the command against mixed faults; `-payout-seeds` sets how often.
+`TestTheRuleHoldsInEveryStateOfRecordBankAndFolder` checks 61,440 cases of the rule. `TestNoPaymentGoesTwiceOrIsLostUnsaidWhateverGoesWrong` plays the command against mixed faults; `-payout-seeds` sets how often.
 
 We found two more by reading, and closed them. A plan was debited beside another folder's payout of the same number if the keys had different roles. And a file that was missing before the newest went unnoticed. `TestAnotherFoldersPayoutIsFoundUnderAPlansNumberOrInAGap` has both.
 
@@ -47,3 +47,12 @@ Testers, which are models, had found or read these. [The design](../payouts-rule
 The new faults in the seeded test found one more: `--return-to` with the payment's own key failed once that account had closed.
 
 **Changed tests.** `TestAReturnIsCreditedHoweverItIsSpeltAndWhateverTheMachinesClockSays` and `TestAPaymentThatComesBackBetweenTwoRunsIsCreditedThoughItsWatchIsOver` let the bank forget a payment in a gap of over a watch, and wanted no word of it. That is the first bug. The one now asks the bank before it forgets, and the other wants the payment named.
+
+## What a tester of those seven found
+
+The tester was a model. Each case paid 5,000 for 2,500, and exited with 0.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| `--settled` with the ID in capitals, or with a slip in it, was ignored, and the payment was sent. | Items were compared as text, and never checked. | They are read as a report's IDs are. A new one that names nothing stops the run. | `TestAnAnswersIDIsPlacedOrRefused` |
+| A return that could not be credited was paid by hand and `--settled`, and then credited. So was a settled payment's late return, from an old copy. | The record's mark was read only before a payment was sent. | It is read before a credit too, for one more look-up a return. | `TestAReturnThatWasPutRightByHandIsNotCredited` |

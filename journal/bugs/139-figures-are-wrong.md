@@ -22,6 +22,7 @@ It plays a [twin](../month.md#losses) of each host, and `credit` pays the differ
 | --- | --- | --- |
 | 15,570 for a host that had slowed two epochs before, and lost nothing | The usual pace is the median of three. If the last pace or the median of five is over a quarter from that, it is the other reading. | `TestAHostThatHadSlowedIsNotGivenItsOldPay` |
 | 1,104 for scores that went 10% up and down | A score is ordinary down to the range of the usual ones below their lowest. The command counts such hosts. | `TestUnevenScoresAreNoLoss`, `TestAnUnevenHostIsPricedAtItsUsualPace` |
+| 53,650 for a real host that scored 11,120 after 14,448, 8,432, 9,536, 23,776 and 15,888 | Scores far from the median did not count as usual, so the most uneven hosts had the narrowest range. By the other reading, a score that a host has twice not exceeded is ordinary. | `TestADipThatAHostHasOftenHadIsNoSureLoss` |
 | a guess at caps under slightly longer work | Scores stay by one reading, and move by the other. | `TestUnderSlightlyLongerWorkAHostGetsWhatItLostIfItIsCapped` |
 | 14,212 for 12,002, as the price fell after `--to` | The return of weight goes by the later epochs' settings. | `TestTheReturnOfWeightFollowsANewPrice` |
 | the old pay for the return of weight, though the work was halved after `--to` | By one reading nothing counts from then on. | `TestTheReturnOfWeightIsNotPricedInNewUnits` |
