@@ -317,3 +317,4 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [Every command of version 7](commands-of-version-7.md) | The time of each command and endpoint, with 100 and 100,000 hosts. |
 | [The figures of versions 5 and 6](figures-of-versions-5-and-6.md) | What the docs gave until version 7, with the goals that version 5 missed. |
 | [The figures of versions 3 and 4](figures-of-versions-3-and-4.md) | What the docs gave until version 5, with the methods. |
+| [The fixes of rank 2 under load](rank-2-at-scale.md) | Their cases, sweeps and the large checks, on 32 idle cores. |
