@@ -48,8 +48,13 @@ func (s *Intake) chargeVotes(p *post, previewed *ledger.View) (landed func(ledge
 		land(false)
 		return nil, err
 	}
-	// One that is given up must be sent again, by no fault of its key's.
-	return func(result ledger.Result) { land(pb.ReasonOf(result.Err) != pb.Reason_REASON_UNAVAILABLE) }, nil
+	return func(result ledger.Result) { land(!isKeepersFault(result)) }, nil
+}
+
+// isKeepersFault reports whether a ballot must be sent again because the keeper gave it up, or had no ration left for it.
+func isKeepersFault(result ledger.Result) bool {
+	reason := pb.ReasonOf(result.Err)
+	return reason == pb.Reason_REASON_UNAVAILABLE || reason == pb.Reason_REASON_OVERLOADED
 }
 
 // add counts a ballot as under way until land is called, which takes its votes back unless they are spent.

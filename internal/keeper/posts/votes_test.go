@@ -127,15 +127,16 @@ func TestAnHonestValidatorHasManyBallotsUnderWayHoweverOftenTheyAreGivenUp(t *te
 	h := c.Hosts[0]
 	h.Open()
 	votes := h.Votes(protocol.FirstRound, c.Honest)
-	givenUp := ledger.Result{Err: pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the keeper has no leader")}
-	for try := range 5 {
+	noLeader := pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "the keeper has no leader")
+	overRation := pb.Refuse(pb.Reason_REASON_OVERLOADED, "the keeper has used up its ration of the log")
+	for try, givenUp := range slices.Repeat([]error{noLeader, overRation}, 5) {
 		for some := range slices.Chunk(votes, len(votes)/ballotsPerKey) {
 			c.cast(h, some...)
 		}
 		if len(c.commands) != ballotsPerKey {
 			t.Fatalf("at try %d, %d ballots are under way", try, len(c.commands))
 		}
-		c.end(slices.Repeat([]ledger.Result{givenUp}, ballotsPerKey))
+		c.end(slices.Repeat([]ledger.Result{{Err: givenUp}}, ballotsPerKey))
 	}
 }
 
