@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/puzzle"
 )
 
 // crowdedSeal stands in for cores that a crowd fills: a claim that is sent in the last moments waits as long as those last.
@@ -75,6 +76,22 @@ func TestAStallOfAllServersAcrossTheSealCostsAtMostTwiceItsTime(t *testing.T) {
 			t.Errorf("a stall of %v cost %.1f%% of a minute's score", stall, 100*lost)
 		}
 	}
+}
+
+// A note has only what the runner has answered, and a request lasts a quarter of the time that is left.
+func TestKnownIssueAStallCostsAHostWithARunnerOverTwiceItsTime(t *testing.T) {
+	testmode.Full(t)
+	const phase, unit, stall = time.Minute, 50 * time.Millisecond, 4800 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		r := tunedRecord(t, func(p *pb.Params) { p.WorkMs, p.PeriodMs = phase.Milliseconds(), 1_800_000 }, testScore)
+		played := &playedRunner{spoil: func(ctx context.Context, _ uint64, outputs []byte) error {
+			return sleep(ctx, time.Duration(len(outputs)/puzzle.OutputSize)*unit)
+		}}
+		oneCopy := func(c *Config) { c.Runner.Copies = 1 }
+		r.start(0, Plan{Target: tireless.Target}, played.install, oneCopy, crowdedSeal{r, stall, true}.install)
+		lost := phase - time.Duration(r.settledScore())*unit
+		knownbug.Want(t, lost <= 2*stall, "a stall of %v cost %v of work", stall, lost)
+	})
 }
 
 func TestKnownIssueAStallOfAllServersBeforeTheSealCostsPay(t *testing.T) {
