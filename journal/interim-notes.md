@@ -38,3 +38,5 @@ A host sends five notes where it sent two, by each path. A keeper checks three m
 ## What stays
 
 A stall still costs more than its own time (`TestKnownIssueAStallOfAllServersBeforeTheSealCostsPay`). That test asks for no loss at all, which [no design can give](notes-in-turn.md#the-old-test). The goal for its 2 s is 3.4%.
+
+A host with a runner [loses more than twice the time](testers-of-9bf5e20e/fix-relays.md), since a note lacks the request that is under way.

@@ -26,7 +26,7 @@
 | Preview against the key's ballots that are under way | It does not see other keepers'. A key could send a real vote to one, and padded copies to five, for each slot. And each light key would still log one full ballot at each keeper. |
 | **An allowance that follows the key's slots** | Chosen. |
 
-**Fix.** In each round a keeper logs for a key twice as many votes as it has slots, and 64 more, on the preview's word alone. Past that it takes one ballot at a time, and only if every vote is of use. So it logs at most three votes for each slot, and 64, and no honest vote is shut out. A ballot that the keeper gives up does not count. Copies of a ballot or opening that come together share one place in the log, since a relay can send those without the key.
+**Fix.** In each round a keeper logs for a key twice as many votes as it has slots, and 64 more, on the preview's word alone. Past that it takes one ballot at a time, and only if every vote is of use. So it logs at most three votes for each slot, and 64, and no honest vote is shut out. A ballot that the keeper gives up, or has no ration for, does not count. Copies of a ballot or opening that come together share one place in the log, since a relay can send those without the key.
 
 **Tests.** `TestUselessBallotsThatComeTogetherAreNotLogged` takes the place of the known issue's test, which previewed on the ledger and so could not see a keeper's admission. Without the fix, `TestWhatAKeeperLogsForAKeyFollowsItsSlots` logs 42,672 votes for 128 slots, and `TestAKeyPastItsAllowanceHasOneBallotUnderWay` and `TestCopiesThatComeTogetherAreLoggedOnceAndAllAnswered` fail. `TestAnHonestValidatorHasManyBallotsUnderWayHoweverOftenTheyAreGivenUp` is the other way. The tester's case now settles 26 s after the seal, with 2 MB in a data folder.
 
