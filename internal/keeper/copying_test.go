@@ -14,6 +14,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/storage/disk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -69,7 +70,11 @@ func TestAnEmptyKeeperVotesBeforeItHasTheHistoryAndDoesNotCountAsACopy(t *testin
 	c.Disk(3).Wipe()
 	c.Start(3)
 	awaitCopying(c, 3)
-	wantReason(t, pb.Reason_REASON_UNAVAILABLE, failure(verdictOf(t, c, 3, 1)))
+	refusal := failure(verdictOf(t, c, 3, 1))
+	wantReason(t, pb.Reason_REASON_UNAVAILABLE, refusal)
+	if !strings.Contains(refusal.Error(), "copying") {
+		t.Errorf("an epoch that it has yet to copy gives: %v", refusal)
+	}
 	last := get(verdictOf(t, c, 1, 3))
 	for fact, err := range c.Client.At(3).Facts(t.Context(), last.GetSeq()) {
 		wantEqual(t, get(fact, err), last)
@@ -121,4 +126,23 @@ func TestKeepersThatAreReplacedInTurnLoseNoHistory(t *testing.T) {
 	release()
 	c.Until("it has taken over", func() bool { return isInForce(5) })
 	awaitSameFiles(c, c.Disk(5), whole, 3)
+}
+
+// The tree of facts grows from epoch 1, which a keeper copies last. So it counts for the record's quorum long before it does for a proof's.
+func TestKnownIssueAKeeperThatCopiesSignsNoProof(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c, _ := withSlowPast(t)
+	request := &pb.GetProofRequest{Facts: []uint64{get(verdictOf(t, c, 1, 3)).GetSeq()}}
+	c.Stop(3)
+	c.Disk(3).Wipe()
+	c.Start(3)
+	awaitCopying(c, 3)
+	c.Stop(2)
+	c.Play()
+	_, err := c.Client.At(1).GetProof(t.Context(), request)
+	if err != nil && !strings.Contains(err.Error(), "copying") {
+		t.Fatal(err)
+	}
+	knownbug.Want(t, err == nil, "two of three keepers have settled an epoch, and a proof of the one before gives: %v", err)
 }

@@ -21,6 +21,7 @@ var answeredWhileLagging = []string{
 var (
 	errHalting   = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is halting")
 	errRepairing = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper's copy of that epoch is damaged, and it is looking for another")
+	errCopying   = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper is still copying older epochs, and lacks one that this call needs")
 )
 
 // Guard runs every call of a client. It sends the client to another keeper while this one lags or halts.
@@ -38,7 +39,7 @@ var errNoBucket = pb.Refuse(pb.Reason_REASON_UNAVAILABLE, "this keeper cannot re
 func (m *Monitor) HaltIfCorrupt(err error) error {
 	if _, corrupt := errors.AsType[*disk.CorruptError](err); corrupt {
 		if m.Storage != nil && m.Storage.Report(err) {
-			return errRepairing
+			return m.whyLacking()
 		}
 		m.Halt(err)
 		return errHalting
@@ -50,6 +51,14 @@ func (m *Monitor) HaltIfCorrupt(err error) error {
 		return errNoBucket
 	}
 	return err
+}
+
+// whyLacking explains a file of the archive that cannot be read.
+func (m *Monitor) whyLacking() error {
+	if m.Storage.OwesEpochs() > 0 {
+		return errCopying
+	}
+	return errRepairing
 }
 
 // Halt ends the keeper, for the first reason that it is given.
