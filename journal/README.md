@@ -249,6 +249,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | --- | --- |
 | [The last check](the-last-check.md) | A model that wrote none of the code held a record of 153 faults against each promise, after the last fix. |
 | [A tester of clients and connectors](testers-of-9bf5e20e/clients.md) | What a market that wires up the feed, files and examples met, and what held. |
+| [The tester of the refill](testers-of-9bf5e20e/fix-refill.md) | Reads, orders, backups and replacements at a keeper that is still copying. |
 | [The testers of the fixes](testers-of-the-fixes.md) | What they found in version 7 and its fixes, what held, and their leads. |
 | [The tester of the core](testers-of-9bf5e20e/core.md) | Clients' records under faults and beside a lying keeper, at 9bf5e20e. |
 | [The tester of the tools](testers-of-9bf5e20e/tools.md) | Upgrades, changes and refoundings at 9bf5e20e: finds, what held, and leads. |
