@@ -20,8 +20,8 @@ type HostSession struct {
 	// known is the last answer to Watch that two keepers have given.
 	known   atomic.Pointer[pb.WatchResponse]
 	knownAt atomic.Pointer[time.Time]
-	// toldAfter is the last revision after which a poll has passed on one keeper's word of a challenge.
-	toldAfter atomic.Uint64
+	// wordAfter is the last revision after which one keeper's word of a challenge was passed on, and toldAfter the last after which a poll did that.
+	wordAfter, toldAfter atomic.Uint64
 	// place is where in its crowd the host asks for overdue news, from a half to 1.
 	place        float64
 	claimWasSlow atomic.Bool

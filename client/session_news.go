@@ -26,14 +26,31 @@ const (
 )
 
 // Watch answers a request that names no host from the bulletins, and sends nothing. While it cannot rely on them it polls, and the answer then
-// has the host's standing. An answer of revision 0 has one server's word of a new challenge: check that, work on it, and ask again as before.
+// has the host's standing. An answer of revision 0 has one server's word of a new challenge: check that, work on it, and ask again.
 func (s *HostSession) Watch(ctx context.Context, r *pb.WatchRequest) (answer *pb.WatchResponse, err error) {
 	if len(r.GetHost()) > 0 {
 		answer, err = s.look(ctx, r)
 	} else {
-		answer, err = s.await(ctx, r)
+		answer, err = s.awaitNext(ctx, r)
 	}
 	return proto.CloneOf(answer), err
+}
+
+// awaitNext is await, but a caller that asks after an answer of revision 0 works on that challenge. So it gets no earlier epoch before its wait is over.
+func (s *HostSession) awaitNext(ctx context.Context, r *pb.WatchRequest) (*pb.WatchResponse, error) {
+	before := s.wordAfter.Load()
+	if r.GetAfterRevision() != 0 || before == 0 {
+		return s.await(ctx, r)
+	}
+	end, rest := time.Now().Add(heldFor(r.GetWaitMs())), proto.CloneOf(r)
+	rest.AfterRevision = before
+	for {
+		answer, err := s.await(ctx, rest)
+		rest.WaitMs = time.Until(end).Milliseconds()
+		if err != nil || answer.GetEpoch().GetRevision() > before || rest.GetWaitMs() <= 0 {
+			return answer, err
+		}
+	}
 }
 
 // await listens to the streams, and polls too while their silence shows nothing.
@@ -104,6 +121,7 @@ func (s *HostSession) withEarlyNews(b Bulletin) *pb.WatchResponse {
 		return s.asWatched(b)
 	}
 	s.news.early.CompareAndSwap(early, nil)
+	s.wordAfter.Store(b.News.GetEpoch().GetRevision())
 	return withChallenge(s.asWatched(b), early.GetEpoch().GetChallenge(), early.GetCheckpointHash())
 }
 
@@ -125,6 +143,7 @@ func (s *HostSession) poll(ctx context.Context, after *pb.WatchRequest, end time
 	e := known.GetEpoch()
 	if e.GetRevision() >= r.GetAfterRevision() && e.GetRevision() != s.toldAfter.Load() && beginsWork(e, told.GetEpoch()) {
 		s.toldAfter.Store(e.GetRevision())
+		s.wordAfter.Store(e.GetRevision())
 		return withChallenge(known, told.GetEpoch().GetChallenge(), told.GetCheckpointHash()), nil
 	}
 	// Neither path has had news for the whole wait. Only the last raises need the time anew.

@@ -185,26 +185,58 @@ func staleFor(length time.Duration) lie {
 	})
 }
 
+// withholdSecondSignature has streams and polls give the held epoch for so long after its challenge.
+func (n *fiveKeepers) withholdSecondSignature(late time.Duration) {
+	held := n.until(func(*pb.Epoch) bool { return true })
+	for _, k := range n.all {
+		k.lie = staleFor(late).and(alteringNews(working, func(a *pb.WatchResponse) {
+			if a.GetNow() < a.GetEpoch().GetWorkAt()+late.Milliseconds() {
+				a.Epoch, a.CheckpointHash = held, nil
+			}
+		}))
+	}
+}
+
 func TestWorkOnAVerifiedChallengeOutlastsAnyLateSecondSignature(t *testing.T) {
 	testmode.Full(t)
 	synctest.Test(t, func(t *testing.T) {
 		const late = 35 * time.Second
 		r := heldRecord(t, ledgertest.Config{Weights: equalWeights(1)})
 		keepers := newFiveKeepers(r, false)
-		// Polls too give the epoch from before the challenge.
-		held := r.until(func(*pb.Epoch) bool { return true })
-		for _, k := range keepers.all {
-			k.lie = staleFor(late).and(alteringNews(working, func(a *pb.WatchResponse) {
-				if a.GetNow() < a.GetEpoch().GetWorkAt()+late.Milliseconds() {
-					a.Epoch, a.CheckpointHash = held, nil
-				}
-			}))
-		}
+		keepers.withholdSecondSignature(late)
 		r.start(0, tireless, keepers.install)
 		time.Sleep(10 * time.Second)
 		r.release()
 		if score := r.settledScore(); score < tirelessScore*99/100 {
 			t.Errorf("it has a score of %d of %d", score, tirelessScore)
+		}
+	})
+}
+
+// A program may go by the revision of its last answer, even if that was 0.
+func TestACallerThatAsksAfterRevisionZeroIsNotSentBackBeforeTheChallenge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := heldRecord(t, ledgertest.Config{Weights: equalWeights(1)})
+		keepers := newFiveKeepers(r, false)
+		keepers.withholdSecondSignature(10 * time.Second)
+		session := keepers.client.ForHost(t.Context(), r.net.Hosts[0].Signer)
+		next := func(last *pb.Epoch) *pb.Epoch {
+			answer, err := session.Watch(t.Context(), &pb.WatchRequest{AfterRevision: last.GetRevision(), WaitMs: longestWaitMs})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return answer.GetEpoch()
+		}
+		e := next(nil)
+		r.release()
+		for !working(e) {
+			e = next(e)
+		}
+		if e.GetRevision() != 0 {
+			t.Fatal("the challenge did not come on one keeper's word")
+		}
+		if e = next(e); !working(e) || e.GetRevision() == 0 {
+			t.Errorf("the next answer has %v, at revision %d", e.GetPhase(), e.GetRevision())
 		}
 	})
 }
