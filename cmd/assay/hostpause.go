@@ -53,6 +53,7 @@ The next pause can begin %d epochs later for each of this one's.`, protocol.MaxP
 // awaitPay returns once stopping the host would cost none of the pay for an epoch that it has begun. It says so if it does not wait for that.
 func (m *machine) awaitPay(ctx context.Context, out io.Writer, atOnce bool) error {
 	var awaited uint64
+	var warned bool
 	for {
 		running, err := m.isRunning()
 		if err != nil {
@@ -60,8 +61,9 @@ func (m *machine) awaitPay(ctx context.Context, out io.Writer, atOnce bool) erro
 		}
 		// The next epoch may begin at any moment.
 		if running && !atOnce {
-			if err := host.Stopping.Give(m.dir); err != nil {
-				return err
+			if err := host.Stopping.Give(m.dir); err != nil && !warned {
+				warned = true
+				fmt.Fprintf(out, "The host may begin another epoch before you stop it, as its folder takes no notice: %v\n", err)
 			}
 			host.AwaitNoticed(ctx)
 		}

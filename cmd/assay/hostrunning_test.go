@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -120,5 +121,21 @@ func TestANewKeysFolderHasTheNetworkFile(t *testing.T) {
 	noError(t, errorOf(outputOf(hostCommand(), "init", "--network", c.Layout.Network(), "--dir", dir, "--for", c.Hosts[0].Name)))
 	if !exists(filepath.Join(dir, "network.json")) {
 		t.Error("the new folder has no network file")
+	}
+}
+
+func TestAPauseNeedsNoRoomOnTheHostsDisk(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c := keepertest.New(t, keepertest.Options{})
+	dir := folderOf(t, c.Hosts[0])
+	lock, err := disk.TryLock(dir)
+	noError(t, err)
+	defer lock.Close()
+	// No file can take the name of a folder.
+	noError(t, os.Mkdir(filepath.Join(dir, string(host.Stopping)), 0o700))
+	said, err := outputOf(hostCommand(), "pause", "--epochs", "2", "--dir", dir, "--network", c.Layout.Network())
+	if err != nil || !strings.Contains(said, "can be stopped") || !strings.Contains(said, "may begin") {
+		t.Errorf("it says %q, and gives %v", said, err)
 	}
 }
