@@ -116,6 +116,8 @@ func (c *claimant) explainDeclining(v *view) {
 	case v.lacksClass:
 	case c.rests(v):
 		c.log.Info("no claim is made, as the host is leased", "until_epoch", v.standing.GetAccount().GetAbsence().GetLeasedUntil())
+	case c.awaitsStop(v):
+		c.log.Info("no work is begun yet, as `assay host pause` has said that the host can be stopped", "for_at_most", StopGrace)
 	case c.plan.Target < p.GetMinScore():
 		c.log.Warn("the score limit is below the network's minimum", "minimum", p.GetMinScore(),
 			"advice", "Raise --max-score.")

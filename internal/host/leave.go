@@ -81,8 +81,14 @@ func (t *epochRun) hasClaim(v *view) bool { return t.claiming.Load() || v.standi
 func (t *epochRun) began() bool { return t.host.beganIn.Load() == t.epoch.GetNumber() }
 
 // staysOut reports whether the run is to make no claim. A goodbye on the record may have come from elsewhere.
-func (t *epochRun) staysOut(v *view) bool {
-	leaves := v.leaving || v.stopping || v.standing.GetLeaving()
+func (t *epochRun) staysOut(v *view) bool { return t.missesEpoch(v) || t.awaitsStop(v) }
+
+// awaitsStop reports whether the run holds back for a while, as the process is about to be stopped.
+func (t *epochRun) awaitsStop(v *view) bool { return v.stopping && !t.began() && !t.hasClaim(v) }
+
+// missesEpoch reports whether the run has a lasting reason to stay out.
+func (t *epochRun) missesEpoch(v *view) bool {
+	leaves := v.leaving || v.standing.GetLeaving()
 	return (leaves && !t.began() || v.lacksClass || t.rests(v) || v.banned()) && !t.hasClaim(v)
 }
 

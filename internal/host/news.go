@@ -42,6 +42,11 @@ func (h *Host) keepTrying(ctx context.Context, what string, step func(context.Co
 // follow waits for news, and acts on them.
 func (h *Host) follow(ctx context.Context) error {
 	v := h.view.Load()
+	// renewStanding then asks whether the key is put back. It can do so at once, while this may be in a long wait for news.
+	if v.replaced && !v.rulesDiffer {
+		awaitEvent(ctx, v.superseded)
+		return nil
+	}
 	if v.epoch == nil || v.rulesDiffer || v.recalled && v.epoch.GetRevision() != 0 || v.clockJumped && !v.disputed {
 		return h.look(ctx)
 	}
@@ -105,7 +110,7 @@ func (h *Host) watch(ctx context.Context, request *pb.WatchRequest) error {
 			if old.outranks(response, madeAfter) {
 				return nil
 			}
-			return &view{replaced: true, leaving: old.leaving, stopping: old.stopping, superseded: make(chan struct{})}
+			return &view{replaced: true, lookAt: time.Now(), leaving: old.leaving, stopping: old.stopping, superseded: make(chan struct{})}
 		})
 	}
 	if err != nil {

@@ -267,7 +267,6 @@ func (r *record) GetProgress(context.Context, *pb.GetProgressRequest) (response 
 	return response, err
 }
 
-// ListHosts gives the claimants of the last settled epoch.
 func (r *record) GetEpoch(context.Context, *pb.GetEpochRequest) (response *pb.GetEpochResponse, _ error) {
 	r.read(func() { response = &pb.GetEpochResponse{Epoch: r.net.Settled.Summary()} })
 	return response, nil
@@ -284,6 +283,7 @@ func (r *record) GetHost(_ context.Context, q *pb.GetHostRequest) (response *pb.
 	return response, nil
 }
 
+// ListHosts gives the claimants of the last settled epoch.
 func (r *record) ListHosts(_ context.Context, q *pb.ListHostsRequest) (*pb.ListHostsResponse, error) {
 	response := new(pb.ListHostsResponse)
 	r.read(func() {

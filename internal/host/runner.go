@@ -39,7 +39,7 @@ func (t *epochRun) purpose() purpose {
 // prepareRunner stops a runner that a new run has no use for or would wait long for, and starts one while the epoch waits, when time is not paid.
 // That is tried once, and pauses no customer's job. The caller holds the host's lock. See journal/early-runner.md.
 func (t *epochRun) prepareRunner(v *view) {
-	willWork := t.hasRunner() && t.target > 0 && !t.staysOut(v)
+	willWork := t.hasRunner() && t.target > 0 && !t.missesEpoch(v)
 	if !willWork || !t.host.launch.serves(t.purpose()) || len(t.epoch.GetChallenge()) > 0 && t.host.launch.restartsSooner() {
 		t.host.releaseRunner()
 	}

@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/storage/disk/memdisk"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/puzzle"
@@ -149,5 +150,88 @@ func TestAHostThatIsAboutToBeStoppedBeginsNoWorkForAWhile(t *testing.T) {
 			t.Errorf("it has computed %d units", units)
 		}
 		r.wantPaid(r.settle(), 0, testScore)
+	})
+}
+
+func TestAHostThatHasStoodDownWorksAgainAsSoonAsItsKeyIsPutBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := heldRecord(t, ledgertest.Config{Weights: equalWeights(1)})
+		machine := r.net.Hosts[0]
+		var owner *ledgertest.Owner
+		r.write(func() { owner = r.net.NewOwner("acme", ledgertest.Funds) })
+		r.mustApply(func() ledger.Result { return owner.Give(owner.Adoption(machine, ledgertest.Funds)) })
+		put := func(key *ledgertest.Host) {
+			r.mustApply(func() ledger.Result { return owner.Give(ledgertest.Replacement(key)) })
+		}
+		signer := machine.Successor("signer")
+		put(signer)
+		h := r.start(0, tireless, func(c *Config) { c.Key, c.For = signer.Key, signer.For }, newFiveKeepers(r, false).install)
+		time.Sleep(10 * time.Second)
+		r.release()
+		r.until(working)
+		put(machine.Successor("mistake"))
+		for v := h.view.Load(); !v.replaced; v = h.view.Load() {
+			<-v.superseded
+		}
+		put(signer)
+		before := h.Counters().Units.Load()
+		time.Sleep(3 * time.Second)
+		if h.view.Load().replaced || h.Counters().Units.Load() == before {
+			t.Error("it is still idle")
+		}
+	})
+}
+
+func TestAHostThatWasNotStoppedAfterAllKeepsItsRunnerAndSaysWhyItWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, dir, played := heldRecord(t, ledgertest.Config{Weights: equalWeights(1)}), memdisk.New(), new(playedRunner)
+		h := r.start(0, honest, played.install, func(c *Config) { c.Dir = dir })
+		time.Sleep(2 * folderPoll)
+		if err := Stopping.Give(dir); err != nil {
+			t.Fatal(err)
+		}
+		AwaitNoticed(t.Context())
+		r.release()
+		r.until(working)
+		time.Sleep(time.Second)
+		if closes := played.closes.Load(); closes > 0 {
+			t.Errorf("its runner was closed %d times, and must start again in paid time", closes)
+		}
+		h.log.want(t, "assay host pause")
+	})
+}
+
+func TestKnownIssueAHostStakesWhatWasWithdrawnFromAnotherFolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := heldRecord(t, ledgertest.Config{Weights: equalWeights(2)})
+		r.start(0, honest)
+		r.start(1, honest, newFiveKeepers(r, false).install)
+		time.Sleep(10 * time.Second)
+		r.instruct(1, &pb.Instruction{Withdrawal: new(r.account(1).GetBalance())})
+		time.Sleep(time.Minute)
+		r.release()
+		r.until(sealed)
+		staked := r.account(1).GetStaked()
+		knownbug.Want(t, staked == 0, "a minute after it withdrew all, it staked %d", staked)
+	})
+}
+
+func TestKnownIssueAKeyReplacedJustAfterItsAdoptionWorksUntilItsClaim(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := heldRecord(t, ledgertest.Config{Weights: equalWeights(1)})
+		old := r.start(0, honest, newFiveKeepers(r, false).install)
+		time.Sleep(10 * time.Second)
+		r.write(func() {
+			owner := r.net.NewOwner("acme", ledgertest.Funds)
+			if owner.Give(owner.Adoption(r.net.Hosts[0], ledgertest.Funds)).Err != nil || owner.Give(ledgertest.Replacement(r.net.Hosts[0].Successor("next"))).Err != nil {
+				t.Error("the key was not replaced")
+			}
+		})
+		time.Sleep(time.Minute)
+		r.release()
+		r.until(working)
+		time.Sleep(10 * time.Second)
+		units := old.Counters().Units.Load()
+		knownbug.Want(t, units == 0, "a minute after its replacement, the old key computed %d units", units)
 	})
 }
