@@ -252,6 +252,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [The tester of the refill](testers-of-9bf5e20e/fix-refill.md) | Reads, orders, backups and replacements at a keeper that is still copying. |
 | [The testers of the fixes](testers-of-the-fixes.md) | What they found in version 7 and its fixes, what held, and their leads. |
 | [The tester of the core](testers-of-9bf5e20e/core.md) | Clients' records under faults and beside a lying keeper, at 9bf5e20e. |
+| [The tester of the hosts' fix](testers-of-9bf5e20e/fix-host.md) | Four faults that came with the fix of bug 146, and two tests that it had weakened. |
 | [The tester of the tools](testers-of-9bf5e20e/tools.md) | Upgrades, changes and refoundings at 9bf5e20e: finds, what held, and leads. |
 | [A tester of the fixes of money](testers-of-9bf5e20e/fix-money.md) | Answers to payouts, refoundings and losses: finds, what held, and the changed tests. |
 | [A second reading of changed tests](testers-of-9bf5e20e/second-reading.md) | Which of those up to 9bf5e20e are as strict as before, and what the others cost. |
