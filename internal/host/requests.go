@@ -20,6 +20,8 @@ const (
 	// Towards the seal it takes one part in requestsToSeal of the time that is left, down to shortestRequest.
 	requestsToSeal  = 4
 	shortestRequest = 25 * time.Millisecond
+	// After the seal it may always grow to one part in overdueRequests of the phase, since the least latency can be measured as none.
+	overdueRequests = 100
 )
 
 // request is a run of units that a runner has been asked for. Outputs and err are set once done is closed.
@@ -46,7 +48,7 @@ func requestSize(t *timings, copies int, phase, left time.Duration) uint64 {
 	} else {
 		// It counts only if the seal moves, which may be by little. So only a latency that every request has makes it longer.
 		// The work may also start again, and then waits for it. At this length that costs about what the latency does otherwise.
-		balanced := time.Duration(math.Sqrt(float64(least) * float64(phase) / 2))
+		balanced := max(time.Duration(math.Sqrt(float64(least)*float64(phase)/2)), phase/overdueRequests)
 		length = min(length, max(min(-left/requestsToSeal, balanced), latenciesARequest*least, shortestRequest))
 	}
 	return min(t.unitsIn(length-least, longest), runner.MaxCount, largestStep/2/uint64(copies))
