@@ -35,14 +35,14 @@ func isPath(kind, value string) bool {
 func CheckPaths(flags *pflag.FlagSet) (failure error) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		kind, usage := pflag.UnquoteUsage(f)
-		if !isPath(kind, f.Value.String()) && !strings.Contains(usage, "FILE") {
-			return
-		}
 		paths := []string{f.Value.String()}
 		if list, ok := f.Value.(pflag.SliceValue); ok {
 			paths = list.GetSlice()
 		}
 		for _, path := range paths {
+			if !isPath(kind, path) && !strings.Contains(usage, "FILE") {
+				continue
+			}
 			if err := CheckPath(path); err != nil {
 				failure = cmp.Or(failure, fmt.Errorf("--%s: %w", f.Name, err))
 			}
