@@ -38,3 +38,14 @@ func (u update) copyAndMend(ctx context.Context) (end *pb.Checkpoint, skipped, e
 		u.rotten[f] = true
 	}
 }
+
+// mendLastRecord writes the keeper's copy over a last record that has rotted where no update reads. A founder may have to replay all of it.
+func (u update) mendLastRecord(ctx context.Context) error {
+	f := archive.File{Epoch: u.Epoch, Part: archive.Record}
+	if canMend := isDamage(u.archive.Verify(f)) && u.from.archive.Verify(f) == nil; !canMend {
+		return nil
+	}
+	u.rotten[f] = true
+	_, err := u.addEpochs(ctx)
+	return err
+}

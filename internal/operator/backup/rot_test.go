@@ -61,6 +61,28 @@ func TestAFeederMendsWhatRotsInItsBackup(t *testing.T) {
 	}
 }
 
+func TestASurvivorMendsTheRecordThatAFounderReplays(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	m, dir, record := newMarket(t), t.TempDir(), archive.File{Epoch: 1, Part: archive.Record}
+	sound := m.settle(1)
+	get(m.backUp(dir, sound))
+	rotten := copyOf(t, sound)
+	for _, folder := range []string{dir, rotten} {
+		content := get(os.ReadFile(pathOf(folder, record)))
+		content[len(content)/4] ^= 0x40 // among the entries, which only a replay reads
+		get(0, os.WriteFile(pathOf(folder, record), content, 0o600))
+	}
+	b := get(Open(dir))
+	defer b.Close()
+	for _, survivor := range []string{rotten, without(t, sound, record), sound} {
+		get(0, b.Salvage(t.Context(), survivor, 1))
+		if err := b.CheckSigned(t.Context(), Books{}); (err == nil) != (survivor == sound) {
+			t.Errorf("the survivor is sound: %v, and a founder says: %v", survivor == sound, err)
+		}
+	}
+}
+
 func TestARottenRetentionIsNamedAndStopsOnlyThePruning(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()

@@ -30,6 +30,9 @@ func (b *Backup) Salvage(ctx context.Context, data string, keepOpenings uint64) 
 	if _, err := u.addEpochs(ctx); err != nil {
 		return err
 	}
+	if err := u.mendLastRecord(ctx); err != nil {
+		return err
+	}
 	if errors.Is(u.from.doubt, consensus.ErrNotFilled) {
 		return nil
 	}
