@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/signing"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/protocol/address"
 )
 
@@ -46,7 +48,16 @@ func (r *remains) addSurvivorFlags(cmd *cobra.Command) {
 func (r *remains) addEvidenceFlags(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&r.receipts, "receipts", nil, "refuse a backup that lacks a debit whose receipt is at this `path`, which may be a folder; may be repeated")
 	cmd.Flags().StringArrayVar(&r.confirmed, "confirmed", nil, "refuse a backup that lacks the order with this `ID`, such as the last deposit; may be repeated")
-	cmd.Flags().StringVar(&r.networkID, "old-network-id", "", "refuse a backup unless its network has this ID, in `hex`, by which hosts joined")
+	cmd.Flags().Func("old-network-id", "refuse a backup unless its network has this ID, in `hex`, by which hosts joined", r.setNetworkID)
+}
+
+// setNetworkID refuses the empty text of an unset variable too, which would skip the check.
+func (r *remains) setNetworkID(text string) error {
+	if _, isID := protocol.ParseKey(text); !isID {
+		return errors.New("a network's ID has 64 hex digits")
+	}
+	r.networkID = text
+	return nil
 }
 
 func backupReachCommand() *cobra.Command {

@@ -18,11 +18,13 @@ import (
 	"kestrelgrid.example/assay/internal/consensus/engine"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
+	"kestrelgrid.example/assay/internal/keeper/mend/mendtest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/setup"
 	"kestrelgrid.example/assay/internal/setup/config"
 	"kestrelgrid.example/assay/internal/setup/keys"
+	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
 	"kestrelgrid.example/assay/internal/support/knownbug"
@@ -282,6 +284,43 @@ func TestOnlyABackupOfTheNamedNetworkFoundsOne(t *testing.T) {
 	if !strings.Contains(fmt.Sprint(err), "this is a backup of the network") {
 		t.Errorf("init says %v", err)
 	}
+}
+
+func TestAnEmptyOldNetworkIDSkipsNoCheck(t *testing.T) {
+	_, err := outputOf(backupReachCommand(), "--old-network-id", "", t.TempDir())
+	if !strings.Contains(fmt.Sprint(err), "64 hex digits") {
+		t.Errorf("with an unset variable for the ID, it says %v", err)
+	}
+}
+
+func TestInitTakesAForgedEndingOnlyWithTheWaiver(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c, folder := withListedBackup(t)
+	expectOn(t, c, creditCommand(), 0, "1 credited now", "--id", "last", "host-0", "7")
+	c.Play()
+	files := filepath.Join(folder, setup.ArchiveFolder)
+	c.Until("the backup has the epoch", func() bool {
+		_, err := os.Stat(filepath.Join(files, archive.File{Epoch: 1, Part: archive.Index}.Name()))
+		return err == nil
+	})
+	c.Stop(1)
+	b, err := backup.Open(folder)
+	noError(t, err)
+	noError(t, errors.Join(b.Close(), os.RemoveAll(filepath.Join(folder, "entries"))))
+	found := func(waived string) error {
+		_, err := outputOf(initCommand(), "--waive="+waived, "--dir", t.TempDir(), "--force", "--from-backup", folder,
+			"--confirmed", "last", "--ended", time.Unix(1, 0).Format(time.RFC3339), "--deal", "127.0.0.1:7410")
+		return err
+	}
+	noError(t, found(""))
+	stored, err := disk.OS(files)
+	noError(t, err)
+	noError(t, mendtest.Theft.Apply(stored, b.Epoch))
+	if err := found(""); !strings.Contains(fmt.Sprint(err), "nothing shows that the keepers agreed") {
+		t.Errorf("of a forged ending, init says %v", err)
+	}
+	noError(t, found("evidence"))
 }
 
 func TestKnownIssueAFaultyFeedersForgeryFoundsANetwork(t *testing.T) {
