@@ -255,6 +255,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [The tester of the hosts' fix](testers-of-9bf5e20e/fix-host.md) | Four faults that came with the fix of bug 146, and two tests that it had weakened. |
 | [The tester of the tools](testers-of-9bf5e20e/tools.md) | Upgrades, changes and refoundings at 9bf5e20e: finds, what held, and leads. |
 | [A tester of the fixes of money](testers-of-9bf5e20e/fix-money.md) | Answers to payouts, refoundings and losses: finds, what held, and the changed tests. |
+| [A tester of the fixes of tools, clients and the core](testers-of-9bf5e20e/fix-mends.md) | Refoundings, orders, backups and certificates: finds, what held, and the changed tests. |
 | [A second reading of changed tests](testers-of-9bf5e20e/second-reading.md) | Which of those up to 9bf5e20e are as strict as before, and what the others cost. |
 | [A tester of the fixes for relays](testers-of-9bf5e20e/fix-relays.md) | Interim notes, allowances and copies on the real programs, and a second reading of their tests. |
 | [The testers of version 7](testers-of-version-7.md) | Each find, and what became of it. |

@@ -493,6 +493,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 141 | [A large network could not refill or replace a keeper](141-a-large-network-cannot-refill.md) |
 | 133 | [A feeder's forgery founded a network](a-forged-backup.md) |
 | 148, new | [A lost certificate, a receipt, a spare and a feeder](four-faults-of-the-operators-tools.md) |
+| new | [A bucket, a survivor and an empty ID in `assay init`](three-faults-of-init.md) |
 | 145 | [Bulk orders restarted a slow list](145c-bulk-orders-restarted-a-list.md) |
 | 145 | [A frozen keeper held a reader's facts back](145d-a-frozen-keeper-held-facts-back.md) |
 | 146 | [A host took silence for "no news", and acted on events](146-silence-and-state.md) |

@@ -15,6 +15,6 @@ All of that is checked against the backup's own network file, which the forger c
 - To replay always would cost every large refounding minutes, and would stop at a rotten block that a founder never needed.
 - To demand the ID would refuse the command of version 7's guide, in the middle of a disaster.
 
-**Cost.** A network that ended between two epochs, as in a hold, has its last one replayed. For a refill that was measured at 160 s with 100,000 hosts. Keepers do not read that whole record before they confirm a payment. So one that has rotted in the middle now needs the other backup, or `--waive evidence`.
+**Cost.** A network that ended between two epochs, as in a hold, has its last one replayed. For a refill that was measured at 160 s with 100,000 hosts. Keepers do not read that whole record before they confirm a payment. So one that has rotted in the middle now needs [a survivor](three-faults-of-init.md), the other backup, or `--waive evidence`.
 
 **What is left.** With no ID given, a made-up network passes (`TestKnownIssueAFaultyFeedersForgeryFoundsANetwork`). And entries have no proof of their commit, so a forger can leave out or reorder what came after the last challenge that it keeps. `--receipts` and `--confirmed` catch that for the operator's orders, but not for hosts' posts. This half is by reading, and has no test. To close it, a backup must store the commits' certificates.
