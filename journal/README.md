@@ -258,6 +258,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [A tester of the fixes of tools, clients and the core](testers-of-9bf5e20e/fix-mends.md) | Refoundings, orders, backups and certificates: finds, what held, and the changed tests. |
 | [A second reading of changed tests](testers-of-9bf5e20e/second-reading.md) | Which of those up to 9bf5e20e are as strict as before, and what the others cost. |
 | [A tester of the fixes for relays](testers-of-9bf5e20e/fix-relays.md) | Interim notes, allowances and copies on the real programs, and a second reading of their tests. |
+| [A tester of the fixes of the engine](testers-of-9bf5e20e/fix-engine.md) | Trickles, mixed builds and far links, and claims on starved cores. |
 | [The testers of version 7](testers-of-version-7.md) | Each find, and what became of it. |
 | [Where new rules meet old ones](where-new-rules-meet.md) | Weights, bans and shadow beside each older procedure, and what the second verifier found. |
 | [Proofs and the audit](proofs.md) | The group key signs a tree of facts, and the audit replays the log. |
