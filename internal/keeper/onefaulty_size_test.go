@@ -83,7 +83,7 @@ func TestOneFaultyKeepersLargestEntriesAreRefusedWithinMemory(t *testing.T) {
 		head := get(proto.Marshal(&pb.Batch{Version: protocol.Version, Keeper: f.id, Nonce: nonce}))
 		unsigned := slices.Concat(head, bytes.Repeat(order, (consensus.MaxProposal-len(head))/len(order)))
 		wanted := refusal{leader, sha256.Sum256(unsigned)}
-		f.propose(unsigned)
+		f.push(unsigned)
 		f.Until("the leader has refused it", func() bool {
 			_, refused := f.refused.Load(wanted)
 			return refused
@@ -127,7 +127,7 @@ func floodAsFollower(t *testing.T) (isWhole bool) {
 	f.turns.Clear()
 	f.id = (f.Leader().GetKeeper()-1+viewsToItsTurn)%5 + 1
 	for i := range uint32(batches) {
-		f.propose(f.batch(rulingCommand(&pb.Ruling{Keeper: f.id, Claim: i, Clean: make([]byte, batchBytes)})))
+		f.push(f.batch(rulingCommand(&pb.Ruling{Keeper: f.id, Claim: i, Clean: make([]byte, batchBytes)})))
 		size := f.loggedBytes(i)
 		if _, hasCome := f.turns.Load(f.id); hasCome {
 			t.Logf("its turn came at batch %d", i)
