@@ -291,7 +291,8 @@ func TestACrowdWhosePathsAreAllSlowDialsNoFurtherRelay(t *testing.T) {
 		sealIn(c, 40*time.Second, 12_000)
 		connectPaths(t, c)
 		for _, m := range relays {
-			m.delay.Store(int64(8 * time.Second))
+			// The second post keeps to its paths for 8 s, so an answer at that very moment would race the dial.
+			m.delay.Store(int64(8*time.Second - time.Millisecond))
 		}
 		c.cluster.confirmation.forHost.Store(true)
 		others, done := c.without(nil)

@@ -68,8 +68,8 @@ func (s *Service) OfferRelays(ctx context.Context, r *pb.OfferRelaysRequest) (*p
 		return nil, err
 	}
 	stale := s.awaitCurrent(ctx) != nil
-	s.storing.Lock()
-	defer s.storing.Unlock()
+	s.storing <- struct{}{}
+	defer func() { <-s.storing }()
 	answer := &pb.OfferRelaysResponse{Relays: s.list.Load(), Reserved: s.reserved, Stale: stale}
 	if err := s.storeLocked(answer.GetRelays()); err != nil {
 		return nil, err
@@ -110,8 +110,8 @@ func (s *Service) follow(list *pb.RelayList) error {
 	if s.advance(list) {
 		s.Logger.Info("changed the relays", "generation", list.GetGeneration(), "relays", len(list.GetRelays()))
 	}
-	s.storing.Lock()
-	defer s.storing.Unlock()
+	s.storing <- struct{}{}
+	defer func() { <-s.storing }()
 	return s.storeLocked(list)
 }
 

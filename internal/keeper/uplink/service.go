@@ -64,7 +64,8 @@ type Service struct {
 	// offered has, by keeper, the last list that each gave while the operator's key was frozen.
 	offered sync.Map
 	// storing guards what is on disk: the list's generation, and the highest that is reserved.
-	storing          sync.Mutex
+	// It is held through writes, and virtual time stands still while anything waits for a mutex.
+	storing          chan struct{}
 	stored, reserved uint64
 
 	unseal  func([]byte) ([]byte, error)
@@ -85,6 +86,7 @@ func New(config Config) *Service {
 	s.carrying, s.answering = admit.NewGate(maxCarried), admit.NewGate(maxCarried)
 	s.takingNotes = admit.NewGate(checkedBatches)
 	s.sieve.Keeper = config.ID
+	s.storing = make(chan struct{}, 1)
 	s.lookUps = s.lookUpsByProcedure()
 	s.list.Store(config.Relays)
 	s.load()
