@@ -268,7 +268,7 @@ func TestEveryCallLeavesTwoKeepersThatAreCutOff(t *testing.T) {
 	testmode.Full(t)
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			byPollAndWatch(t, secondWait, func(t *testing.T, poll pollFunc, slack time.Duration) {
+			virtual(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 1))
 				network, mocks := startMocks(t, 5)
 				c, preferred := newClient(t, network, mocks, Options{Patience: time.Hour})
@@ -292,7 +292,7 @@ func TestEveryCallLeavesTwoKeepersThatAreCutOff(t *testing.T) {
 				}
 				err := claim(t, c)
 				calls.Wait()
-				if err != nil || time.Since(start) > 6*time.Second+slack {
+				if err != nil || time.Since(start) > 6*time.Second {
 					t.Errorf("the last call ended after %v of virtual time: %v", time.Since(start), err)
 				}
 			})

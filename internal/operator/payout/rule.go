@@ -91,7 +91,7 @@ func (f facts) weigh() verdict {
 		return f.weighReturn()
 	}
 	v := f.weighSilence()
-	if v.step == name && f.hasHeir { // the operator has found the return in the bank's older books
+	if v.step == name && f.hasHeir && !f.record.isSettled { // the operator has found the return in the bank's older books
 		return verdict{state: bounced, step: giveBack}
 	}
 	return v

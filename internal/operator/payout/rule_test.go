@@ -70,8 +70,8 @@ func faultsOfReturns(f facts, v verdict) map[string]bool {
 		"no return is credited twice": v.step == giveBack && (f.record.credit == itsReturn || f.record.credit == otherCredit && !f.hasHeir),
 		"a plain return is credited":  saysReturned && f.record.credit == noCredit && !f.isScripts && !isSettled && v.step != giveBack,
 		"a settled one is not":        v.step == giveBack && isSettled && !f.hasHeir && was != returned,
-		"the operator's word credits no payment that would be sent, or is settled": v.step == giveBack && f.bank == nil && was == debited &&
-			(f.file.Settled != "" || maySend(f.record, nil, f.vouched)),
+		"the operator's word credits no payment that would be sent, or is settled": v.step == giveBack && f.bank == nil && was != bounced && was != returned &&
+			(isSettled || was == debited && maySend(f.record, nil, f.vouched)),
 	}
 }
 

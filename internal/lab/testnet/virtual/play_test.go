@@ -204,6 +204,17 @@ func TestKnownIssueAnOutageJustAfterTheChallengeRestartsTheWork(t *testing.T) {
 	})
 }
 
+// One of two relays forges news from 2.4 s before the challenge of epoch 2.
+func TestKnownIssueARelayThatForgesNewsDelaysTheChallenge(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	knownbug.WantEveryTime(t, 6, func() (bool, string) {
+		s := scenario.GenerateBadDay(1072)
+		failure := soak.Judge(s, playOut(t, s), nil)
+		return failure == "", failure
+	})
+}
+
 // The leader loses packets at the challenge of epoch 2. The later runs play that fault alone, as packets are lost by chance.
 func TestALeaderThatLosesPacketsAtTheChallengeCostsNoPay(t *testing.T) {
 	testmode.Full(t)
