@@ -29,7 +29,7 @@ Eight cores have 19,200 s in 40 minutes, and the tests on the real clock must le
 | option | why not, or why |
 | --- | --- |
 | Fewer seeds | The tests would be looser. |
-| Heavy work in the scheduler's idle class, beside the rest | Not tried. It would starve in turn, and a module's unit has a limit of 10 s on the real clock. |
+| Heavy work in the scheduler's idle class, beside the rest | It would starve in turn, and a module's unit has a limit of 10 s on the real clock. So only the four simulations run there, and only beside the stages that mostly wait. That came later, as the stages alone took 42 to 50 minutes. |
 | **Stages, one after another** | It costs idle cores, and removes the cause. |
 
 A stage that fails no longer ends the run, so one run shows all that is wrong.
