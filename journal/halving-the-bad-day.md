@@ -1,0 +1,9 @@
+# Halving the bad day
+
+## The questions
+
+They were written down before any machine was taken. One machine cannot hold 100,000 hosts beside keepers with cores of their own, or cut their power.
+
+1. No fix since 89479f2f has run with 100,000 hosts. What do the fixes cost at that size, and where does a keeper's time go in each stage? No earlier profile covers the second votes or the tail.
+2. Do the five epochs of faults now end with every keeper serving, and with no more pay lost than the faults last? Do they with a listed backup, and does a sixth with a liar that leads beside a lost site?
+3. After the work on speed, how long do the bad day and a calm day take beside 89479f2f, on the same machines?
