@@ -17,11 +17,15 @@ const (
 	patience = 2 * time.Second
 )
 
+// leastCPU is the least CPU time of a row that is shown. Linux counts it in steps of 10 ms.
+const leastCPU = 100 * time.Millisecond
+
 // table gathers durations by row and column, from any goroutine.
 type table struct {
 	lock          sync.Mutex
 	rows, columns []string
 	taken         map[cell][]time.Duration
+	cpu           map[cell]time.Duration
 	notes         map[cell]string
 	failed        []string
 }
@@ -31,7 +35,7 @@ type cell struct{ row, column string }
 func (t *table) column(name string) {
 	t.columns = append(t.columns, name)
 	if t.taken == nil {
-		t.taken, t.notes = map[cell][]time.Duration{}, map[cell]string{}
+		t.taken, t.cpu, t.notes = map[cell][]time.Duration{}, map[cell]time.Duration{}, map[cell]string{}
 	}
 }
 
@@ -73,9 +77,11 @@ func (t *table) noteFailure(row string) {
 
 func (t *table) times(row string, n int, do func(i int)) {
 	defer t.noteFailure(row)
+	before := cpuOfChildren()
 	for i := range n {
 		t.add(row, func() { do(i) })
 	}
+	t.cpu[t.cell(row)] += cpuOfChildren() - before
 	t.log(row)
 }
 
@@ -83,22 +89,28 @@ func (t *table) once(row string, do func()) { t.times(row, 1, func(int) { do() }
 
 func (t *table) repeat(row string, do func(i int)) {
 	defer t.noteFailure(row)
+	before := cpuOfChildren()
 	for i, start := 0, time.Now(); i < repeats && time.Since(start) < patience; i++ {
 		t.add(row, func() { do(i) })
 	}
+	t.cpu[t.cell(row)] += cpuOfChildren() - before
 	t.log(row)
 }
 
 func (t *table) text(at cell) string {
 	taken := slices.Sorted(slices.Values(t.taken[at]))
-	switch n := len(taken); n {
-	case 0:
+	n := len(taken)
+	if n == 0 {
 		return t.notes[at]
-	case 1:
-		return brief(taken[0])
-	default:
-		return fmt.Sprintf("%s (%s)", brief(taken[n/2]), brief(taken[n*99/100]))
 	}
+	text := brief(taken[n/2])
+	if n > 1 {
+		text += fmt.Sprintf(" (%s)", brief(taken[n*99/100]))
+	}
+	if t.cpu[at] >= leastCPU {
+		text += "; CPU " + brief(t.cpu[at]/time.Duration(n))
+	}
+	return text
 }
 
 func brief(d time.Duration) string {
@@ -113,7 +125,7 @@ func brief(d time.Duration) string {
 }
 
 func (t *table) print() {
-	fmt.Printf("| median (p99, or the slowest of under 100) | %s |\n|%s\n", strings.Join(t.columns, " | "), strings.Repeat(" --- |", len(t.columns)+1))
+	fmt.Printf("| median (p99, or the slowest of under 100); mean CPU of keepers and command | %s |\n|%s\n", strings.Join(t.columns, " | "), strings.Repeat(" --- |", len(t.columns)+1))
 	for _, row := range t.rows {
 		fmt.Print("| ", row)
 		for _, column := range t.columns {
