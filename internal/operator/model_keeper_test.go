@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +36,8 @@ type modelKeeper struct {
 	n *ledgertest.Net
 	// beforeRead, if set, is told of each account that is asked for.
 	beforeRead func(host string)
+	// accountCalls counts the calls of GetAccounts.
+	accountCalls atomic.Int64
 	// aroundOrder, if set, decides whether and when each order is posted. Its error is the answer.
 	aroundOrder func(post func()) error
 	// dealer, if set, takes part in a change of keepers.
@@ -68,6 +71,19 @@ func (k *modelKeeper) GetAccount(_ context.Context, r *pb.GetAccountRequest) (*p
 		return &pb.GetAccountResponse{Account: a}, nil
 	}
 	return nil, answerOf(pb.Refuse(pb.Reason_REASON_NOT_FOUND, "no account"))
+}
+
+func (k *modelKeeper) GetAccounts(ctx context.Context, r *pb.GetAccountsRequest) (*pb.GetAccountsResponse, error) {
+	k.accountCalls.Add(1)
+	all := new(pb.GetAccountsResponse)
+	for _, host := range r.GetHosts() {
+		one, err := k.GetAccount(ctx, &pb.GetAccountRequest{Host: host})
+		if err != nil {
+			return nil, err
+		}
+		all.Accounts = append(all.Accounts, one.GetAccount())
+	}
+	return all, nil
 }
 
 func (k *modelKeeper) ListAccounts(_ context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {

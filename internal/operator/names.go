@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -14,9 +13,6 @@ import (
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
-
-// lookups is how many names are looked up at once.
-const lookups = 256
 
 // withOldNames returns a copy of some rows, in which a name stays as it was typed if an account has just that
 // name. Earlier releases gave names with spaces at their ends, or with accents that are not composed.
@@ -119,16 +115,4 @@ func (o Operator) findKeys(ctx context.Context, transfers []*pb.Transfer) error 
 		transfers[i].Host, transfers[i].Name = account.GetKey(), account.GetName()
 	}
 	return err
-}
-
-// identify returns the account of each of a few hosts.
-func (o Operator) identify(ctx context.Context, hosts []string) ([]*pb.Account, error) {
-	answer, err := o.Client.Identify(ctx, &pb.GetAccountsRequest{Hosts: hosts})
-	if err != nil {
-		return nil, err
-	}
-	if len(answer.GetAccounts()) != len(hosts) {
-		return nil, fmt.Errorf("a keeper gave %d accounts for %d names", len(answer.GetAccounts()), len(hosts))
-	}
-	return answer.GetAccounts(), nil
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -78,12 +77,7 @@ func (o Operator) checkUnmarkedDebit(ctx context.Context, now *pb.GetSettingsRes
 		}
 		taken[string(t.GetHost())] += min(t.GetDebit(), math.MaxUint64-taken[string(t.GetHost())])
 	}
-	return eachTransfer(ctx, firsts, func(ctx context.Context, t *pb.Transfer) error {
-		answer, err := o.Client.ConfirmAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString(t.GetHost())})
-		if err != nil {
-			return err
-		}
-		a := answer.GetAccount()
+	return eachAccount(ctx, o.Client.Wary(), firsts, func(_ context.Context, t *pb.Transfer, a *pb.Account) error {
 		if err := o.checkSafeguards(now, a.GetEarnings() > 0); err != nil {
 			return fmt.Errorf("key %x has earnings, which this debit takes first unless it has --deposit, and %w", t.GetHost(), err)
 		}

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -47,18 +46,7 @@ func (o Operator) refuseUnclearDebits(ctx context.Context, order *pb.Order, open
 	for _, t := range order.GetTransfers() {
 		taken[string(t.GetHost())] += t.GetDebit()
 	}
-	accounts := map[string]func() (*pb.GetAccountResponse, error){}
-	for key := range taken {
-		accounts[key] = sync.OnceValues(func() (*pb.GetAccountResponse, error) {
-			return o.Client.GetAccount(ctx, &pb.GetAccountRequest{Host: hex.EncodeToString([]byte(key))})
-		})
-	}
-	return eachTransfer(ctx, order, func(ctx context.Context, t *pb.Transfer) error {
-		answer, err := accounts[string(t.GetHost())]()
-		if err != nil {
-			return err
-		}
-		a := answer.GetAccount()
+	return eachAccount(ctx, o.Client, order, func(ctx context.Context, t *pb.Transfer, a *pb.Account) error {
 		takesDeposit := order.GetDeposit() || taken[string(t.GetHost())] > a.GetEarnings()
 		if asked := a.GetPayee().GetWithdrawal(); asked > 0 && takesDeposit {
 			effect := "payouts would send that on top of this debit"
