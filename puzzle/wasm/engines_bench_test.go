@@ -11,13 +11,15 @@ import (
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
 
-// BenchmarkEngines times a unit of three modules in the two engines that confirm it. On a busy machine, go by the least time.
+// BenchmarkEngines times a unit of five modules in the two engines that confirm it. On a busy machine, go by the least time.
 func BenchmarkEngines(b *testing.B) {
+	const others = "../../experiments/two-engines/"
 	for _, c := range []struct {
 		file string
 		cost uint32
 	}{
-		{example + "matmul.wasm", 2}, {example + "matmul.wasm", 18}, {"../../examples/sort/sort.wasm", 5}, {"../../experiments/two-engines/nbody.wasm", 4},
+		{example + "matmul.wasm", 2}, {example + "matmul.wasm", 16}, {"../../examples/sort/sort.wasm", 5},
+		{others + "nbody.wasm", 4}, {others + "kernels.wasm", 2}, {others + "calls.wasm", 4},
 	} {
 		module := load(must(os.ReadFile(c.file)))
 		for place, name := range []string{wasm.Compiler: "compiler", wasm.Interpreter: "interpreter"} {
