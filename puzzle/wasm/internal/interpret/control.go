@@ -12,8 +12,9 @@ const (
 // block is a block, loop, if or function that has not ended.
 type block struct {
 	// depth is that of the operand stack where it began. Its result goes to that depth's home.
-	depth             int
-	hasResult, isLoop bool
+	depth  int
+	result byte
+	isLoop bool
 	// top is where a loop's code begins.
 	top int
 	// exits lists the jumps that wait to learn where it ends, and toElse the one that skips the first arm of an if.
@@ -27,7 +28,7 @@ func (t *translator) innermost() *block { return &t.blocks[len(t.blocks)-1] }
 func (t *translator) begin(i meter.Instruction) {
 	// Only some paths through the block may set a variable, so no operand can stay in one.
 	t.detach(0, t.Variables)
-	b := block{hasResult: i.Immediates[0] != noResult, isLoop: i.Opcode == opLoop, top: len(t.code)}
+	b := block{result: i.Immediates[0], isLoop: i.Opcode == opLoop, top: len(t.code)}
 	switch i.Opcode {
 	case opLoop:
 		t.loops++
@@ -51,14 +52,14 @@ func (t *translator) beginElse() {
 
 func (t *translator) end() {
 	b := *t.innermost()
-	if b.hasResult && !b.cutOff {
+	if b.result != noResult && !b.cutOff {
 		t.sendHome(b.depth)
 	}
 	t.arrive(b.toElse)
 	t.arrive(b.exits)
 	t.operands, t.blocks = t.operands[:b.depth], t.blocks[:len(t.blocks)-1]
-	if b.hasResult {
-		t.push(t.home(b.depth))
+	if b.result != noResult {
+		t.push(operand{t.home(b.depth), b.result == typeVector})
 	}
 }
 
@@ -72,7 +73,7 @@ func (t *translator) arrive(jumps []int) {
 
 func (t *translator) labelled(label uint32) *block { return &t.blocks[len(t.blocks)-1-int(label)] }
 
-func (b *block) takesValue() bool { return b.hasResult && !b.isLoop }
+func (b *block) takesValue() bool { return b.result != noResult && !b.isLoop }
 
 // jump emits a jump of some kind to the top of a loop, or to the end of any other block.
 func (t *translator) jump(b *block, i instruction) {
@@ -88,7 +89,7 @@ func (t *translator) jump(b *block, i instruction) {
 func (t *translator) branch(label uint32) {
 	b := t.labelled(label)
 	if b.takesValue() {
-		t.emitMove(t.home(b.depth), t.operands[len(t.operands)-1])
+		t.emitMove(t.home(b.depth), t.top())
 	}
 	t.jump(b, instruction{kind: kindJump})
 }

@@ -18,11 +18,13 @@ const (
 
 var hasHandlers = cpu.X86.HasSSE41 && cpu.X86.HasSSSE3
 
-// handlers has the address of each opcode's handler, or 0. The assembly fills it.
-var handlers [opcodes]uintptr
-
-// enter runs a function's links from a byte offset on, and sets m.leftAt to that of the first that it leaves to Go.
-// Go cannot interrupt it, but every loop is charged, so it returns within stepsBetweenLooks.
+// list describes each instruction that has a handler, and returns the address of the first handler.
 //
 //go:noescape
-func enter(m *machine, f *function, frame *value, at uintptr)
+func list(into *[mostListed]listing) (count int, first uintptr)
+
+// enter runs a function's links from a byte offset on, with two values in the handlers' registers. It sets m.leftAt to the offset of
+// the first link that it leaves to Go. Go cannot interrupt it, but every loop is charged, so it returns within stepsBetweenLooks.
+//
+//go:noescape
+func enter(m *machine, links *link, at uintptr, frame, integer, lanes *value)

@@ -2,57 +2,72 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "instructions_amd64.h"
 
-// Each handler runs one instruction, and jumps to the handler of the next. One that would trap, make a NaN or
-// pass a limit changes nothing and leaves, so Go alone decides those. None has a frame, and all share these registers:
+// A handler runs one instruction or two, and jumps to the handler of the next. An instruction that would trap, make a
+// NaN or pass a limit changes no slot and leaves, so Go alone decides those. None has a frame, and all share these registers:
 #define LINK SI
 #define FRAME DI
 #define MEMORY R8
 #define MEMORY_SIZE R9
 #define GLOBALS R10
-#define LINKS R11
-#define IMMEDIATES R12
+#define STEPS_LEFT R11
+#define LINKS R12
 #define MACHINE R13
 
-// The slots that an instruction names. Each may be used once it has been found.
-#define LEFT (FRAME)(AX*1)
-#define RIGHT (FRAME)(BX*1)
-#define TO (FRAME)(DX*1)
-#define FIND_LEFT MOVL link_left(LINK), AX
-#define FIND_RIGHT MOVL link_right(LINK), BX
-#define FIND_TO MOVL link_to(LINK), DX
-#define FIND_BOTH FIND_LEFT; FIND_RIGHT
+// An instruction fetches its left operand into a register, works on that, and stores the result. Its body changes ACC or X0
+// only if it gives its result there, so a later instruction can find a value where it was left. AX, CX, DX and X1 to X3 are free.
+#define ACC BX
+#define NOTHING(use)
+#define INTEGER(use) use(const_asInteger, MOVQ, ACC)
+#define FLOAT(use) use(const_asFloat, MOVSD, X0)
+#define LANES(use) use(const_asLanes, MOVOU, X0)
 
-#define NEXT ADDQ $link__size, LINK; JMP link_handler(LINK)
-#define JUMP MOVL link_number(LINK), LINK; ADDQ LINKS, LINK; JMP link_handler(LINK)
-#define OR_LEAVE out: JMP leave<>(SB)
+// FETCH must have the sizes that fetchSizes in handlers.go gives.
+#define FETCH(form, move, register) FIND(link_left); move SLOT, register
+#define GIVE(form, move, register) FIND(link_to); move register, SLOT
 
-// A scalar result fills 8 bytes, as in set of scalar.go.
-#define GIVE(move, result) FIND_TO; move result, TO; NEXT
+// SLOT is the one that was found last.
+#define FIND(offset) MOVL offset(LINK), AX
+#define SLOT (FRAME)(AX*1)
 
-// COPY goes by halves, as a processor is slow to read more than was last written.
-#define COPY(from, to) MOVQ 0 from, CX; MOVQ 8 from, R15; MOVQ CX, 0 to; MOVQ R15, 8 to
+#define BULK const_firstBulk
+#define VECTOR const_firstVector
+#define OF_VECTORS const_ofVectors
+#define REVERSED const_reversed
 
-// PLACE is the bytes of memory that a load or store names, once REACH has checked that there are that many.
-#define PLACE (MEMORY)(CX*1)
-#define REACH(size) FIND_LEFT; MOVL LEFT, CX; MOVL link_number(LINK), AX; ADDQ AX, CX; LEAQ size(CX), AX; CMPQ AX, MEMORY_SIZE; JHI out
+// The bodies of control. A jump to a loop pays for the turn itself, and lands behind the loop's charge.
+#define ADVANCE ADDQ $link__size, LINK
+#define DISPATCH JMP link_handler(LINK)
+#define CHARGE MOVL link_steps(LINK), AX; CMPQ AX, STEPS_LEFT; JHI out; SUBQ AX, STEPS_LEFT
+#define JUMP MOVL link_steps(LINK), AX; ADDQ link_number(LINK), LINK; SUBQ AX, STEPS_LEFT; JCS unpaid; DISPATCH
+#define JUMP_UNLESS(skip) skip 6(PC); JUMP
+#define BRANCH(skip) TESTL ACC, ACC; JUMP_UNLESS(skip)
+#define JUMP_TABLE MOVL ACC, CX; CMPQ CX, link_number(LINK); CMOVQHI link_number(LINK), CX; IMUL3Q $(const_tableEntrySize*link__size), CX, CX; ADDQ CX, LINK
 
-// HANDLER begins the handler of an opcode, and lists it. Opcodes must come in rising order.
-#define HANDLER(opcode, name) DATA ·handlers+(8*(opcode))(SB)/8, $name<>(SB); TEXT name<>(SB), NOSPLIT|NOFRAME, $0
-#define VECTOR(number, name) HANDLER(const_firstVector+number, name)
+#define AS_IT_IS
+#define SELECT FIND(link_right); MOVQ link_number(LINK), CX; TESTL ACC, ACC; MOVQ (FRAME)(CX*1), ACC; CMOVQNE SLOT, ACC
+#define SELECT_VECTOR FIND(link_right); TESTL ACC, ACC; CMOVQEQ link_number(LINK), AX; MOVOU SLOT, X0
+#define GET_GLOBAL(move, register) MOVQ link_number(LINK), AX; move (GLOBALS)(AX*1), register
+#define SET_GLOBAL(move, register) MOVQ link_number(LINK), AX; move register, (GLOBALS)(AX*1)
+#define CONSTANT MOVQ link_number(LINK), AX; MOVOU (AX), X0
 
-#define BRANCH(condition) FIND_LEFT; CMPL LEFT, $0; condition taken; NEXT; taken: JUMP
-#define LOAD(size, move) REACH(size); move PLACE, CX; GIVE(MOVQ, CX); OR_LEAVE
-#define STORE(size, move) REACH(size); FIND_RIGHT; move RIGHT, AX; move AX, PLACE; NEXT; OR_LEAVE
-#define ONE(op) FIND_LEFT; op LEFT, CX; GIVE(MOVQ, CX)
-#define TWO(move, op) FIND_BOTH; move LEFT, CX; op RIGHT, CX; GIVE(MOVQ, CX)
-#define SHIFT(move, op) FIND_BOTH; move LEFT, AX; MOVL RIGHT, CX; op CX, AX; GIVE(MOVQ, AX)
-#define IS_ZERO(compare) FIND_LEFT; XORL CX, CX; compare LEFT, $0; SETEQ CX; GIVE(MOVQ, CX)
-#define COMPARE(move, compare, holds) FIND_BOTH; XORL CX, CX; move LEFT, AX; compare AX, RIGHT; holds CX; GIVE(MOVQ, CX)
-#define SIGN(op, bit) FIND_LEFT; MOVQ LEFT, CX; op $bit, CX; GIVE(MOVQ, CX)
+// The bodies of memory. REACH checks the end of an access, and leaves it in CX.
+#define REACH(address) MOVL address, CX; ADDQ link_number(LINK), CX; CMPQ CX, MEMORY_SIZE; JHI out
+#define LOAD(size, move, register) REACH(ACC); move -size(MEMORY)(CX*1), register
+#define STORE(size, move, register) FIND(link_right); REACH(SLOT); move register, -size(MEMORY)(CX*1)
+#define STORE_LANE(size, move) EXTRACT(move, DX); STORE(size, move, DX)
+
+// The bodies of integers.
+#define ONE(op) op ACC, ACC
+#define TWO(op) FIND(link_right); op SLOT, ACC
+#define SUBTRACT_FROM(negate, add) negate ACC; TWO(add)
+#define SHIFT(op) FIND(link_right); MOVL SLOT, CX; op CX, ACC
+#define IS_ZERO(compare) XORL CX, CX; compare ACC, $0; SETEQ CX; MOVL CX, ACC
+#define COMPARE(compare, holds) FIND(link_right); XORL CX, CX; compare ACC, SLOT; holds CX; MOVL CX, ACC
 
 // DIVIDE leaves every divisor below 1 to Go, and so all that can trap. The result is AX for the quotient, or DX for the remainder.
-#define DIVIDE(move, test, widen, op, result) FIND_BOTH; move RIGHT, CX; test CX, CX; JLE out; move LEFT, AX; widen; op CX; MOVQ result, CX; GIVE(MOVQ, CX); OR_LEAVE
+#define DIVIDE(move, test, widen, op, result) FIND(link_right); move SLOT, CX; test CX, CX; JLE out; move ACC, AX; widen; op CX; MOVQ result, ACC
 #define UNSIGNED XORL DX, DX
 
 // The comparisons of CMPSS and its kin.
@@ -62,379 +77,98 @@
 #define UNORDERED $3
 #define UNEQUAL $4
 
-#define GIVE_FLOAT(compare) compare X0, X0; JPS out; GIVE(MOVQ, X0); OR_LEAVE
-#define FLOAT_ONE(move, op, compare) FIND_LEFT; move LEFT, X0; op X0, X0; GIVE_FLOAT(compare)
-#define FLOAT_TWO(move, op, compare) FIND_BOTH; move LEFT, X0; op RIGHT, X0; GIVE_FLOAT(compare)
-#define FLOAT_COMPARE(move, compare, first, second, kind) FIND_BOTH; move first, X0; compare second, X0, kind; MOVQ X0, CX; ANDL $1, CX; GIVE(MOVQ, CX)
-#define TO_FLOAT(move, op) FIND_LEFT; move LEFT, CX; PXOR X0, X0; op CX, X0; GIVE(MOVQ, X0)
+// The bodies of floats.
+#define NO_NAN(compare) compare X0, X0; JPS out
+#define FLOAT_ONE(op, compare) op X0, X0; NO_NAN(compare)
+#define FLOAT_TWO(op, compare) FIND(link_right); op SLOT, X0; NO_NAN(compare)
+#define FLOAT_REVERSED(op, compare) FIND(link_right); MOVSD SLOT, X1; op X0, X1; MOVO X1, X0; NO_NAN(compare)
+#define FLOAT_COMPARE(compare, kind) FIND(link_right); MOVO X0, X1; compare SLOT, X1, kind; MOVQ X1, ACC; ANDL $1, ACC
+#define FLOAT_COMPARE_REVERSED(compare, kind) FIND(link_right); MOVSD SLOT, X1; compare X0, X1, kind; MOVQ X1, ACC; ANDL $1, ACC
+#define SIGN(op, bit) PCMPEQL X1, X1; PSLLQ $bit, X1; op X0, X1; MOVO X1, X0
+#define BITS(from, into) MOVQ from, into
+#define TO_FLOAT(move, op) move ACC, CX; PXOR X0, X0; op CX, X0
 
 // TO_WHOLE leaves the least integer to Go, since the processor gives that for all that do not fit.
-#define TO_WHOLE(op, compare) FIND_LEFT; op LEFT, CX; compare CX, $1; JOS out; GIVE(MOVQ, CX); OR_LEAVE
+#define TO_WHOLE(op, compare) op X0, ACC; compare ACC, $1; JOS out
 
-#define BOTH_VECTORS(first, second) FIND_BOTH; MOVOU first, X0; MOVOU second, X1
-#define LOAD_LANES(size, op) REACH(size); op PLACE, X0; GIVE(MOVOU, X0); OR_LEAVE
-#define LANES_ONE(op) FIND_LEFT; MOVOU LEFT, X0; op X0, X0; GIVE(MOVOU, X0)
-#define LANES(op) BOTH_VECTORS(LEFT, RIGHT); op X1, X0; GIVE(MOVOU, X0)
-#define LANES_SWAPPED(op) BOTH_VECTORS(RIGHT, LEFT); op X1, X0; GIVE(MOVOU, X0)
-#define WIDEN(half, op) FIND_LEFT; op half LEFT, X0; GIVE(MOVOU, X0)
-#define SHIFT_LANES(op, bits) FIND_BOTH; MOVOU LEFT, X0; MOVL RIGHT, CX; ANDL $(bits-1), CX; MOVQ CX, X1; op X1, X0; GIVE(MOVOU, X0)
-#define SPLAT32(from) MOVSS from, X0; PSHUFL $0, X0, X0; GIVE(MOVOU, X0)
-#define SPLAT64(from) MOVDDUP from, X0; GIVE(MOVOU, X0)
-#define COMPARE_LANES(compare, first, second, kind) BOTH_VECTORS(first, second); compare X1, X0, kind; GIVE(MOVOU, X0)
-#define GIVE_FLOATS(compare) MOVO X0, X1; compare X1, X1, UNORDERED; PTEST X1, X1; JNE out; GIVE(MOVOU, X0); OR_LEAVE
-#define FLOAT_LANES_ONE(op, compare) FIND_LEFT; MOVOU LEFT, X0; op X0, X0; GIVE_FLOATS(compare)
-#define FLOAT_LANES(op, compare) BOTH_VECTORS(LEFT, RIGHT); op X1, X0; GIVE_FLOATS(compare)
+// The bodies of vectors.
+#define RIGHT_LANES FIND(link_right); MOVOU SLOT, X1
+#define LANES_ONE(op) op X0, X0
+#define LANES_TWO(op) RIGHT_LANES; op X1, X0
+#define LANES_REVERSED(op) RIGHT_LANES; op X0, X1; MOVO X1, X0
+#define COMPARE_LANES(compare, kind) RIGHT_LANES; compare X1, X0, kind
+#define COMPARE_LANES_REVERSED(compare, kind) RIGHT_LANES; compare X0, X1, kind; MOVO X1, X0
+#define SHIFT_LANES(op, bits) FIND(link_right); MOVL SLOT, CX; ANDL $(bits-1), CX; MOVQ CX, X1; op X1, X0
+#define WIDEN_HIGH(op) PSRLO $8, X0; op X0, X0
+#define SPLAT32 PSHUFL $0, X0, X0
+#define EXTRACT(move, register) FIND(link_left); move SLOT, register
+#define NO_NANS(compare) MOVO X0, X1; compare X1, X1, UNORDERED; PMOVMSKB X1, CX; TESTL CX, CX; JNE out
+#define FLOAT_LANES_ONE(op, compare) LANES_ONE(op); NO_NANS(compare)
+#define FLOAT_LANES(op, compare) LANES_TWO(op); NO_NANS(compare)
 
-// func enter(m *machine, f *function, frame *value, at uintptr)
-TEXT ·enter(SB), NOSPLIT|NOFRAME, $0-32
-	MOVQ m+0(FP), MACHINE
-	MOVQ f+8(FP), AX
-	MOVQ frame+16(FP), FRAME
-	MOVQ at+24(FP), LINK
-	MOVQ machine_memory(MACHINE), MEMORY
-	MOVQ (machine_memory+8)(MACHINE), MEMORY_SIZE
-	MOVQ machine_globals(MACHINE), GLOBALS
-	MOVQ function_links(AX), LINKS
-	MOVQ function_immediates(AX), IMMEDIATES
-	ADDQ LINKS, LINK
-	JMP  link_handler(LINK)
+// SHUFFLE has two immediates: what it takes from each operand.
+#define SHUFFLE RIGHT_LANES; MOVQ link_number(LINK), AX; MOVOU (AX), X2; MOVOU value__size(AX), X3; PSHUFB X2, X0; PSHUFB X3, X1; POR X1, X0
 
-// leave returns from enter. It is listed for unreachable, and stands for every instruction that has no handler.
-HANDLER(0x00, leave)
+// MULTIPLY_HALVES makes products of 64 bits from those of 32: low by low, and both of low by high.
+#define MULTIPLY_HALVES RIGHT_LANES; PSHUFL $0xb1, X0, X2; PSHUFL $0xb1, X1, X3; PMULULQ X1, X2; PMULULQ X0, X3; PMULULQ X1, X0; PADDQ X3, X2; PSLLQ $32, X2; PADDQ X2, X0
+
+#define STEP(takes, gives, body) takes(FETCH); body; gives(GIVE); ADVANCE
+#define HANDLER(steps) PCALIGN $const_handlerSize; steps; DISPATCH
+#define ALONE(unused, opcode, takes, gives, body) HANDLER(STEP(takes, gives, body))
+#define AFTER(first, opcode, takes, gives, body) HANDLER(first; STEP(takes, gives, body)); HANDLER(first; STEP(NOTHING, gives, body))
+#define IN_PAIRS(unused, opcode, takes, gives, body) COMMON(AFTER, STEP(takes, gives, body))
+
+// handlers has one at each multiple of handlerSize, in the order that handlers.go knows. The last leaves.
+TEXT handlers<>(SB), NOSPLIT|NOFRAME, $0
+	COMMON(ALONE, 0)
+	OTHERS(ALONE, 0)
+	COMMON(IN_PAIRS, 0)
+	PCALIGN $const_handlerSize
+
+out:
+	MOVQ machine_nextLook(MACHINE), AX
+	SUBQ STEPS_LEFT, AX
+	MOVQ AX, machine_steps(MACHINE)
 	SUBQ LINKS, LINK
 	MOVQ LINK, machine_leftAt(MACHINE)
 	RET
 
-HANDLER(0x03, charge)
-	MOVL link_number(LINK), CX
-	ADDQ machine_steps(MACHINE), CX
-	CMPQ CX, machine_nextLook(MACHINE)
-	JHI  out
-	MOVQ CX, machine_steps(MACHINE)
-	NEXT
-	OR_LEAVE
+	// A jump has found too few steps left, and goes to the loop's charge instead.
+unpaid:
+	ADDQ AX, STEPS_LEFT
+	SUBQ $link__size, LINK
+	JMP  out
 
-HANDLER(0x04, jumpUnless); BRANCH(JEQ)
-HANDLER(0x0c, jump); JUMP
-HANDLER(0x0d, jumpIf); BRANCH(JNE)
+// func enter(m *machine, links *link, at uintptr, frame, integer, lanes *value)
+TEXT ·enter(SB), NOSPLIT|NOFRAME, $0-48
+	MOVQ  m+0(FP), MACHINE
+	MOVQ  links+8(FP), LINKS
+	MOVQ  at+16(FP), LINK
+	MOVQ  frame+24(FP), FRAME
+	MOVQ  integer+32(FP), AX
+	MOVQ  (AX), ACC
+	MOVQ  lanes+40(FP), AX
+	MOVQ  (AX), X0
+	MOVHPS 8(AX), X0
+	MOVQ  machine_memory(MACHINE), MEMORY
+	MOVQ  (machine_memory+8)(MACHINE), MEMORY_SIZE
+	MOVQ  machine_globals(MACHINE), GLOBALS
+	MOVQ  machine_nextLook(MACHINE), STEPS_LEFT
+	SUBQ  machine_steps(MACHINE), STEPS_LEFT
+	ADDQ  LINKS, LINK
+	DISPATCH
 
-HANDLER(0x0e, jumpTable)
-	FIND_LEFT
-	MOVL    LEFT, CX
-	CMPL    CX, link_number(LINK)
-	CMOVLHI link_number(LINK), CX
-	IMUL3Q  $(const_tableEntrySize*link__size), CX, CX
-	ADDQ    CX, LINK
-	NEXT
+#define NOTE_TAKES(form, move, register) MOVB $form, listing_takes(DI)
+#define NOTE_GIVES(form, move, register) MOVB $form, listing_gives(DI)
+#define LIST(common, opcode, takes, gives, body) MOVW $(opcode), listing_opcode(DI); MOVB $common, listing_isCommon(DI); takes(NOTE_TAKES); gives(NOTE_GIVES); ADDQ $listing__size, DI; INCQ CX
 
-HANDLER(0x1b, choose)
-	FIND_BOTH
-	FIND_TO
-	MOVL    link_number(LINK), CX
-	CMPL    (FRAME)(CX*1), $0
-	CMOVLEQ BX, AX
-	COPY(LEFT, TO)
-	NEXT
-
-HANDLER(0x21, move); FIND_LEFT; FIND_TO; COPY(LEFT, TO); NEXT
-HANDLER(0x23, globalGet); MOVL link_number(LINK), AX; FIND_TO; COPY((GLOBALS)(AX*1), TO); NEXT
-HANDLER(0x24, globalSet); FIND_LEFT; MOVL link_number(LINK), DX; COPY(LEFT, (GLOBALS)(DX*1)); NEXT
-
-HANDLER(0x28, i32Load); LOAD(4, MOVL)
-HANDLER(0x29, i64Load); LOAD(8, MOVQ)
-HANDLER(0x2a, f32Load); LOAD(4, MOVL)
-HANDLER(0x2b, f64Load); LOAD(8, MOVQ)
-HANDLER(0x2c, i32Load8S); LOAD(1, MOVBQSX)
-HANDLER(0x2d, i32Load8U); LOAD(1, MOVBQZX)
-HANDLER(0x2e, i32Load16S); LOAD(2, MOVWQSX)
-HANDLER(0x2f, i32Load16U); LOAD(2, MOVWQZX)
-HANDLER(0x30, i64Load8S); LOAD(1, MOVBQSX)
-HANDLER(0x31, i64Load8U); LOAD(1, MOVBQZX)
-HANDLER(0x32, i64Load16S); LOAD(2, MOVWQSX)
-HANDLER(0x33, i64Load16U); LOAD(2, MOVWQZX)
-HANDLER(0x34, i64Load32S); LOAD(4, MOVLQSX)
-HANDLER(0x35, i64Load32U); LOAD(4, MOVL)
-HANDLER(0x36, i32Store); STORE(4, MOVL)
-HANDLER(0x37, i64Store); STORE(8, MOVQ)
-HANDLER(0x38, f32Store); STORE(4, MOVL)
-HANDLER(0x39, f64Store); STORE(8, MOVQ)
-HANDLER(0x3a, i32Store8); STORE(1, MOVB)
-HANDLER(0x3b, i32Store16); STORE(2, MOVW)
-HANDLER(0x3c, i64Store8); STORE(1, MOVB)
-HANDLER(0x3d, i64Store16); STORE(2, MOVW)
-HANDLER(0x3e, i64Store32); STORE(4, MOVL)
-
-HANDLER(0x41, constant); MOVL link_number(LINK), AX; MOVOU (IMMEDIATES)(AX*1), X0; GIVE(MOVOU, X0)
-
-HANDLER(0x45, i32Eqz); IS_ZERO(CMPL)
-HANDLER(0x46, i32Eq); COMPARE(MOVL, CMPL, SETEQ)
-HANDLER(0x47, i32Ne); COMPARE(MOVL, CMPL, SETNE)
-HANDLER(0x48, i32LtS); COMPARE(MOVL, CMPL, SETLT)
-HANDLER(0x49, i32LtU); COMPARE(MOVL, CMPL, SETCS)
-HANDLER(0x4a, i32GtS); COMPARE(MOVL, CMPL, SETGT)
-HANDLER(0x4b, i32GtU); COMPARE(MOVL, CMPL, SETHI)
-HANDLER(0x4c, i32LeS); COMPARE(MOVL, CMPL, SETLE)
-HANDLER(0x4d, i32LeU); COMPARE(MOVL, CMPL, SETLS)
-HANDLER(0x4e, i32GeS); COMPARE(MOVL, CMPL, SETGE)
-HANDLER(0x4f, i32GeU); COMPARE(MOVL, CMPL, SETCC)
-HANDLER(0x50, i64Eqz); IS_ZERO(CMPQ)
-HANDLER(0x51, i64Eq); COMPARE(MOVQ, CMPQ, SETEQ)
-HANDLER(0x52, i64Ne); COMPARE(MOVQ, CMPQ, SETNE)
-HANDLER(0x53, i64LtS); COMPARE(MOVQ, CMPQ, SETLT)
-HANDLER(0x54, i64LtU); COMPARE(MOVQ, CMPQ, SETCS)
-HANDLER(0x55, i64GtS); COMPARE(MOVQ, CMPQ, SETGT)
-HANDLER(0x56, i64GtU); COMPARE(MOVQ, CMPQ, SETHI)
-HANDLER(0x57, i64LeS); COMPARE(MOVQ, CMPQ, SETLE)
-HANDLER(0x58, i64LeU); COMPARE(MOVQ, CMPQ, SETLS)
-HANDLER(0x59, i64GeS); COMPARE(MOVQ, CMPQ, SETGE)
-HANDLER(0x5a, i64GeU); COMPARE(MOVQ, CMPQ, SETCC)
-HANDLER(0x5b, f32Eq); FLOAT_COMPARE(MOVSS, CMPSS, LEFT, RIGHT, EQUAL)
-HANDLER(0x5c, f32Ne); FLOAT_COMPARE(MOVSS, CMPSS, LEFT, RIGHT, UNEQUAL)
-HANDLER(0x5d, f32Lt); FLOAT_COMPARE(MOVSS, CMPSS, LEFT, RIGHT, LESS)
-HANDLER(0x5e, f32Gt); FLOAT_COMPARE(MOVSS, CMPSS, RIGHT, LEFT, LESS)
-HANDLER(0x5f, f32Le); FLOAT_COMPARE(MOVSS, CMPSS, LEFT, RIGHT, NOT_ABOVE)
-HANDLER(0x60, f32Ge); FLOAT_COMPARE(MOVSS, CMPSS, RIGHT, LEFT, NOT_ABOVE)
-HANDLER(0x61, f64Eq); FLOAT_COMPARE(MOVSD, CMPSD, LEFT, RIGHT, EQUAL)
-HANDLER(0x62, f64Ne); FLOAT_COMPARE(MOVSD, CMPSD, LEFT, RIGHT, UNEQUAL)
-HANDLER(0x63, f64Lt); FLOAT_COMPARE(MOVSD, CMPSD, LEFT, RIGHT, LESS)
-HANDLER(0x64, f64Gt); FLOAT_COMPARE(MOVSD, CMPSD, RIGHT, LEFT, LESS)
-HANDLER(0x65, f64Le); FLOAT_COMPARE(MOVSD, CMPSD, LEFT, RIGHT, NOT_ABOVE)
-HANDLER(0x66, f64Ge); FLOAT_COMPARE(MOVSD, CMPSD, RIGHT, LEFT, NOT_ABOVE)
-
-HANDLER(0x6a, i32Add); TWO(MOVL, ADDL)
-HANDLER(0x6b, i32Sub); TWO(MOVL, SUBL)
-HANDLER(0x6c, i32Mul); TWO(MOVL, IMULL)
-HANDLER(0x6d, i32DivS); DIVIDE(MOVL, TESTL, CDQ, IDIVL, AX)
-HANDLER(0x6e, i32DivU); DIVIDE(MOVL, TESTL, UNSIGNED, DIVL, AX)
-HANDLER(0x6f, i32RemS); DIVIDE(MOVL, TESTL, CDQ, IDIVL, DX)
-HANDLER(0x70, i32RemU); DIVIDE(MOVL, TESTL, UNSIGNED, DIVL, DX)
-HANDLER(0x71, i32And); TWO(MOVL, ANDL)
-HANDLER(0x72, i32Or); TWO(MOVL, ORL)
-HANDLER(0x73, i32Xor); TWO(MOVL, XORL)
-HANDLER(0x74, i32Shl); SHIFT(MOVL, SHLL)
-HANDLER(0x75, i32ShrS); SHIFT(MOVL, SARL)
-HANDLER(0x76, i32ShrU); SHIFT(MOVL, SHRL)
-HANDLER(0x77, i32Rotl); SHIFT(MOVL, ROLL)
-HANDLER(0x78, i32Rotr); SHIFT(MOVL, RORL)
-
-HANDLER(0x7c, i64Add); TWO(MOVQ, ADDQ)
-HANDLER(0x7d, i64Sub); TWO(MOVQ, SUBQ)
-HANDLER(0x7e, i64Mul); TWO(MOVQ, IMULQ)
-HANDLER(0x7f, i64DivS); DIVIDE(MOVQ, TESTQ, CQO, IDIVQ, AX)
-HANDLER(0x80, i64DivU); DIVIDE(MOVQ, TESTQ, UNSIGNED, DIVQ, AX)
-HANDLER(0x81, i64RemS); DIVIDE(MOVQ, TESTQ, CQO, IDIVQ, DX)
-HANDLER(0x82, i64RemU); DIVIDE(MOVQ, TESTQ, UNSIGNED, DIVQ, DX)
-HANDLER(0x83, i64And); TWO(MOVQ, ANDQ)
-HANDLER(0x84, i64Or); TWO(MOVQ, ORQ)
-HANDLER(0x85, i64Xor); TWO(MOVQ, XORQ)
-HANDLER(0x86, i64Shl); SHIFT(MOVQ, SHLQ)
-HANDLER(0x87, i64ShrS); SHIFT(MOVQ, SARQ)
-HANDLER(0x88, i64ShrU); SHIFT(MOVQ, SHRQ)
-HANDLER(0x89, i64Rotl); SHIFT(MOVQ, ROLQ)
-HANDLER(0x8a, i64Rotr); SHIFT(MOVQ, RORQ)
-
-HANDLER(0x8b, f32Abs); SIGN(BTRQ, 31)
-HANDLER(0x8c, f32Neg); SIGN(BTCQ, 31)
-HANDLER(0x91, f32Sqrt); FLOAT_ONE(MOVSS, SQRTSS, UCOMISS)
-HANDLER(0x92, f32Add); FLOAT_TWO(MOVSS, ADDSS, UCOMISS)
-HANDLER(0x93, f32Sub); FLOAT_TWO(MOVSS, SUBSS, UCOMISS)
-HANDLER(0x94, f32Mul); FLOAT_TWO(MOVSS, MULSS, UCOMISS)
-HANDLER(0x95, f32Div); FLOAT_TWO(MOVSS, DIVSS, UCOMISS)
-
-HANDLER(0x99, f64Abs); SIGN(BTRQ, 63)
-HANDLER(0x9a, f64Neg); SIGN(BTCQ, 63)
-HANDLER(0x9f, f64Sqrt); FLOAT_ONE(MOVSD, SQRTSD, UCOMISD)
-HANDLER(0xa0, f64Add); FLOAT_TWO(MOVSD, ADDSD, UCOMISD)
-HANDLER(0xa1, f64Sub); FLOAT_TWO(MOVSD, SUBSD, UCOMISD)
-HANDLER(0xa2, f64Mul); FLOAT_TWO(MOVSD, MULSD, UCOMISD)
-HANDLER(0xa3, f64Div); FLOAT_TWO(MOVSD, DIVSD, UCOMISD)
-
-HANDLER(0xa7, i32Wrap); ONE(MOVL)
-HANDLER(0xa8, i32OfF32); TO_WHOLE(CVTTSS2SL, CMPL)
-HANDLER(0xaa, i32OfF64); TO_WHOLE(CVTTSD2SL, CMPL)
-HANDLER(0xac, i64OfI32S); ONE(MOVLQSX)
-HANDLER(0xad, i64OfI32U); ONE(MOVL)
-HANDLER(0xae, i64OfF32); TO_WHOLE(CVTTSS2SQ, CMPQ)
-HANDLER(0xb0, i64OfF64); TO_WHOLE(CVTTSD2SQ, CMPQ)
-HANDLER(0xb2, f32OfI32S); TO_FLOAT(MOVL, CVTSL2SS)
-HANDLER(0xb3, f32OfI32U); TO_FLOAT(MOVL, CVTSQ2SS)
-HANDLER(0xb4, f32OfI64S); TO_FLOAT(MOVQ, CVTSQ2SS)
-HANDLER(0xb6, f32OfF64); FLOAT_ONE(MOVSD, CVTSD2SS, UCOMISS)
-HANDLER(0xb7, f64OfI32S); TO_FLOAT(MOVL, CVTSL2SD)
-HANDLER(0xb8, f64OfI32U); TO_FLOAT(MOVL, CVTSQ2SD)
-HANDLER(0xb9, f64OfI64S); TO_FLOAT(MOVQ, CVTSQ2SD)
-HANDLER(0xbb, f64OfF32); FLOAT_ONE(MOVSS, CVTSS2SD, UCOMISD)
-HANDLER(0xbc, i32Bits); ONE(MOVL)
-HANDLER(0xbd, i64Bits); ONE(MOVQ)
-HANDLER(0xbe, f32Bits); ONE(MOVL)
-HANDLER(0xbf, f64Bits); ONE(MOVQ)
-HANDLER(0xc0, i32Extend8); ONE(MOVBQSX)
-HANDLER(0xc1, i32Extend16); ONE(MOVWQSX)
-HANDLER(0xc2, i64Extend8); ONE(MOVBQSX)
-HANDLER(0xc3, i64Extend16); ONE(MOVWQSX)
-HANDLER(0xc4, i64Extend32); ONE(MOVLQSX)
-
-HANDLER(const_firstBulk+0, i32NearF32); TO_WHOLE(CVTTSS2SL, CMPL)
-HANDLER(const_firstBulk+2, i32NearF64); TO_WHOLE(CVTTSD2SL, CMPL)
-HANDLER(const_firstBulk+4, i64NearF32); TO_WHOLE(CVTTSS2SQ, CMPQ)
-HANDLER(const_firstBulk+6, i64NearF64); TO_WHOLE(CVTTSD2SQ, CMPQ)
-
-VECTOR(0, v128Load); LOAD_LANES(16, MOVOU)
-VECTOR(1, v128Load8x8S); LOAD_LANES(8, PMOVSXBW)
-VECTOR(2, v128Load8x8U); LOAD_LANES(8, PMOVZXBW)
-VECTOR(3, v128Load16x4S); LOAD_LANES(8, PMOVSXWD)
-VECTOR(4, v128Load16x4U); LOAD_LANES(8, PMOVZXWD)
-VECTOR(5, v128Load32x2S); LOAD_LANES(8, PMOVSXDQ)
-VECTOR(6, v128Load32x2U); LOAD_LANES(8, PMOVZXDQ)
-VECTOR(9, v128Load32Splat); REACH(4); SPLAT32(PLACE); OR_LEAVE
-VECTOR(10, v128Load64Splat); REACH(8); SPLAT64(PLACE); OR_LEAVE
-VECTOR(11, v128Store); REACH(16); FIND_RIGHT; MOVOU RIGHT, X0; MOVOU X0, PLACE; NEXT; OR_LEAVE
-
-// A shuffle has two immediates: what it takes from each operand.
-VECTOR(13, shuffle)
-	BOTH_VECTORS(LEFT, RIGHT)
-	MOVL   link_number(LINK), AX
-	MOVOU  (IMMEDIATES)(AX*1), X2
-	MOVOU  value__size(IMMEDIATES)(AX*1), X3
-	PSHUFB X2, X0
-	PSHUFB X3, X1
-	POR    X1, X0
-	GIVE(MOVOU, X0)
-
-VECTOR(17, i32x4Splat); FIND_LEFT; SPLAT32(LEFT)
-VECTOR(18, i64x2Splat); FIND_LEFT; SPLAT64(LEFT)
-VECTOR(19, f32x4Splat); FIND_LEFT; SPLAT32(LEFT)
-VECTOR(20, f64x2Splat); FIND_LEFT; SPLAT64(LEFT)
-VECTOR(21, i8x16LaneS); ONE(MOVBQSX)
-VECTOR(22, i8x16LaneU); ONE(MOVBQZX)
-VECTOR(24, i16x8LaneS); ONE(MOVWQSX)
-VECTOR(25, i16x8LaneU); ONE(MOVWQZX)
-VECTOR(27, i32x4Lane); ONE(MOVL)
-VECTOR(29, i64x2Lane); ONE(MOVQ)
-VECTOR(31, f32x4Lane); ONE(MOVL)
-VECTOR(33, f64x2Lane); ONE(MOVQ)
-
-VECTOR(35, i8x16Eq); LANES(PCMPEQB)
-VECTOR(37, i8x16LtS); LANES_SWAPPED(PCMPGTB)
-VECTOR(39, i8x16GtS); LANES(PCMPGTB)
-VECTOR(45, i16x8Eq); LANES(PCMPEQW)
-VECTOR(47, i16x8LtS); LANES_SWAPPED(PCMPGTW)
-VECTOR(49, i16x8GtS); LANES(PCMPGTW)
-VECTOR(55, i32x4Eq); LANES(PCMPEQL)
-VECTOR(57, i32x4LtS); LANES_SWAPPED(PCMPGTL)
-VECTOR(59, i32x4GtS); LANES(PCMPGTL)
-VECTOR(65, f32x4Eq); COMPARE_LANES(CMPPS, LEFT, RIGHT, EQUAL)
-VECTOR(66, f32x4Ne); COMPARE_LANES(CMPPS, LEFT, RIGHT, UNEQUAL)
-VECTOR(67, f32x4Lt); COMPARE_LANES(CMPPS, LEFT, RIGHT, LESS)
-VECTOR(68, f32x4Gt); COMPARE_LANES(CMPPS, RIGHT, LEFT, LESS)
-VECTOR(69, f32x4Le); COMPARE_LANES(CMPPS, LEFT, RIGHT, NOT_ABOVE)
-VECTOR(70, f32x4Ge); COMPARE_LANES(CMPPS, RIGHT, LEFT, NOT_ABOVE)
-VECTOR(71, f64x2Eq); COMPARE_LANES(CMPPD, LEFT, RIGHT, EQUAL)
-VECTOR(72, f64x2Ne); COMPARE_LANES(CMPPD, LEFT, RIGHT, UNEQUAL)
-VECTOR(73, f64x2Lt); COMPARE_LANES(CMPPD, LEFT, RIGHT, LESS)
-VECTOR(74, f64x2Gt); COMPARE_LANES(CMPPD, RIGHT, LEFT, LESS)
-VECTOR(75, f64x2Le); COMPARE_LANES(CMPPD, LEFT, RIGHT, NOT_ABOVE)
-VECTOR(76, f64x2Ge); COMPARE_LANES(CMPPD, RIGHT, LEFT, NOT_ABOVE)
-
-VECTOR(78, v128And); LANES(PAND)
-VECTOR(79, v128AndNot); LANES_SWAPPED(PANDN)
-VECTOR(80, v128Or); LANES(POR)
-VECTOR(81, v128Xor); LANES(PXOR)
-VECTOR(88, v128Store8Lane); STORE(1, MOVB)
-VECTOR(89, v128Store16Lane); STORE(2, MOVW)
-VECTOR(90, v128Store32Lane); STORE(4, MOVL)
-VECTOR(91, v128Store64Lane); STORE(8, MOVQ)
-VECTOR(92, v128Load32Zero); LOAD_LANES(4, MOVSS)
-VECTOR(93, v128Load64Zero); LOAD_LANES(8, MOVSD)
-
-VECTOR(101, i8x16NarrowS); LANES(PACKSSWB)
-VECTOR(102, i8x16NarrowU); LANES(PACKUSWB)
-VECTOR(110, i8x16Add); LANES(PADDB)
-VECTOR(111, i8x16AddSatS); LANES(PADDSB)
-VECTOR(112, i8x16AddSatU); LANES(PADDUSB)
-VECTOR(113, i8x16Sub); LANES(PSUBB)
-VECTOR(114, i8x16SubSatS); LANES(PSUBSB)
-VECTOR(115, i8x16SubSatU); LANES(PSUBUSB)
-VECTOR(118, i8x16MinS); LANES(PMINSB)
-VECTOR(119, i8x16MinU); LANES(PMINUB)
-VECTOR(120, i8x16MaxS); LANES(PMAXSB)
-VECTOR(121, i8x16MaxU); LANES(PMAXUB)
-VECTOR(123, i8x16Average); LANES(PAVGB)
-
-VECTOR(133, i16x8NarrowS); LANES(PACKSSLW)
-VECTOR(134, i16x8NarrowU); LANES(PACKUSDW)
-VECTOR(135, i16x8OfLowS); WIDEN(0, PMOVSXBW)
-VECTOR(136, i16x8OfHighS); WIDEN(8, PMOVSXBW)
-VECTOR(137, i16x8OfLowU); WIDEN(0, PMOVZXBW)
-VECTOR(138, i16x8OfHighU); WIDEN(8, PMOVZXBW)
-VECTOR(139, i16x8Shl); SHIFT_LANES(PSLLW, 16)
-VECTOR(140, i16x8ShrS); SHIFT_LANES(PSRAW, 16)
-VECTOR(141, i16x8ShrU); SHIFT_LANES(PSRLW, 16)
-VECTOR(142, i16x8Add); LANES(PADDW)
-VECTOR(143, i16x8AddSatS); LANES(PADDSW)
-VECTOR(144, i16x8AddSatU); LANES(PADDUSW)
-VECTOR(145, i16x8Sub); LANES(PSUBW)
-VECTOR(146, i16x8SubSatS); LANES(PSUBSW)
-VECTOR(147, i16x8SubSatU); LANES(PSUBUSW)
-VECTOR(149, i16x8Mul); LANES(PMULLW)
-VECTOR(150, i16x8MinS); LANES(PMINSW)
-VECTOR(151, i16x8MinU); LANES(PMINUW)
-VECTOR(152, i16x8MaxS); LANES(PMAXSW)
-VECTOR(153, i16x8MaxU); LANES(PMAXUW)
-VECTOR(155, i16x8Average); LANES(PAVGW)
-
-VECTOR(167, i32x4OfLowS); WIDEN(0, PMOVSXWD)
-VECTOR(168, i32x4OfHighS); WIDEN(8, PMOVSXWD)
-VECTOR(169, i32x4OfLowU); WIDEN(0, PMOVZXWD)
-VECTOR(170, i32x4OfHighU); WIDEN(8, PMOVZXWD)
-VECTOR(171, i32x4Shl); SHIFT_LANES(PSLLL, 32)
-VECTOR(172, i32x4ShrS); SHIFT_LANES(PSRAL, 32)
-VECTOR(173, i32x4ShrU); SHIFT_LANES(PSRLL, 32)
-VECTOR(174, i32x4Add); LANES(PADDL)
-VECTOR(177, i32x4Sub); LANES(PSUBL)
-VECTOR(181, i32x4Mul); LANES(PMULLD)
-VECTOR(182, i32x4MinS); LANES(PMINSD)
-VECTOR(183, i32x4MinU); LANES(PMINUD)
-VECTOR(184, i32x4MaxS); LANES(PMAXSD)
-VECTOR(185, i32x4MaxU); LANES(PMAXUD)
-VECTOR(186, i32x4Dot); LANES(PMADDWL)
-
-VECTOR(199, i64x2OfLowS); WIDEN(0, PMOVSXDQ)
-VECTOR(200, i64x2OfHighS); WIDEN(8, PMOVSXDQ)
-VECTOR(201, i64x2OfLowU); WIDEN(0, PMOVZXDQ)
-VECTOR(202, i64x2OfHighU); WIDEN(8, PMOVZXDQ)
-VECTOR(203, i64x2Shl); SHIFT_LANES(PSLLQ, 64)
-VECTOR(205, i64x2ShrU); SHIFT_LANES(PSRLQ, 64)
-VECTOR(206, i64x2Add); LANES(PADDQ)
-VECTOR(209, i64x2Sub); LANES(PSUBQ)
-
-VECTOR(213, i64x2Mul)
-	FIND_BOTH
-	MOVQ   LEFT, CX
-	IMULQ  RIGHT, CX
-	MOVQ   CX, X0
-	MOVQ   8 LEFT, CX
-	IMULQ  8 RIGHT, CX
-	PINSRQ $1, CX, X0
-	GIVE(MOVOU, X0)
-
-VECTOR(227, f32x4Sqrt); FLOAT_LANES_ONE(SQRTPS, CMPPS)
-VECTOR(228, f32x4Add); FLOAT_LANES(ADDPS, CMPPS)
-VECTOR(229, f32x4Sub); FLOAT_LANES(SUBPS, CMPPS)
-VECTOR(230, f32x4Mul); FLOAT_LANES(MULPS, CMPPS)
-VECTOR(231, f32x4Div); FLOAT_LANES(DIVPS, CMPPS)
-VECTOR(234, f32x4Lesser); LANES_SWAPPED(MINPS)
-VECTOR(235, f32x4Larger); LANES_SWAPPED(MAXPS)
-
-VECTOR(239, f64x2Sqrt); FLOAT_LANES_ONE(SQRTPD, CMPPD)
-VECTOR(240, f64x2Add); FLOAT_LANES(ADDPD, CMPPD)
-VECTOR(241, f64x2Sub); FLOAT_LANES(SUBPD, CMPPD)
-VECTOR(242, f64x2Mul); FLOAT_LANES(MULPD, CMPPD)
-VECTOR(243, f64x2Div); FLOAT_LANES(DIVPD, CMPPD)
-VECTOR(246, f64x2Lesser); LANES_SWAPPED(MINPD)
-VECTOR(247, f64x2Larger); LANES_SWAPPED(MAXPD)
-
-VECTOR(250, f32x4OfI32S); LANES_ONE(CVTPL2PS)
-VECTOR(254, f64x2OfI32S); LANES_ONE(CVTPL2PD)
-
-GLOBL ·handlers(SB), RODATA|NOPTR, $(8*const_opcodes)
+// func list(into *[mostListed]listing) (count int, first uintptr)
+TEXT ·list(SB), NOSPLIT|NOFRAME, $0-24
+	MOVQ into+0(FP), DI
+	XORL CX, CX
+	COMMON(LIST, 1)
+	OTHERS(LIST, 0)
+	MOVQ CX, count+8(FP)
+	LEAQ handlers<>(SB), AX
+	MOVQ AX, first+16(FP)
+	RET

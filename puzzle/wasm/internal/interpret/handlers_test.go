@@ -3,6 +3,7 @@ package interpret
 import (
 	"bytes"
 	"context"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -29,22 +30,108 @@ var edges = func() (all []uint64) {
 
 const testMemory = 64
 
-// effect is what an instruction leaves behind.
+// operandsOf returns two random values, rich in edges.
+func operandsOf(random *rand.Rand) (left, right value) {
+	half := func() uint64 {
+		edge := edges[random.IntN(len(edges))]
+		return []uint64{edge, edge, random.Uint64()<<32 | edge&math.MaxUint32, random.Uint64(), random.Uint64N(testMemory)}[random.IntN(5)]
+	}
+	left, right = value{half(), half()}, value{half(), half()}
+	if random.IntN(8) == 0 {
+		right = left
+	}
+	return left, right
+}
+
+// The slots of a test's function: two operands, two results, one that is written only if no jump is taken, and a spare.
+const (
+	leftSlot = iota
+	rightSlot
+	firstResult
+	secondResult
+	notJumped
+	spareSlot
+	testSlots
+)
+
+// effect is what some instructions leave behind.
 type effect struct {
-	result value
+	slots  [spareSlot]value
 	memory string
 	trap   any
 }
 
-// effectOf runs a function on two operands. Of a scalar result, it keeps only the bytes that mean something.
-func effectOf(f *function, left, right value, resultSize int) (e effect) {
+// effectOf runs a function on two operands. Of each result, it keeps only the bytes that mean something.
+func effectOf(f *function, left, right value, resultSizes ...int) (e effect) {
 	// The memory has a margin, in which a stray write shows.
 	memory := bytes.Repeat([]byte("\x81 memory\xff"), testMemory/4)
-	m := &machine{ctx: context.Background(), memory: memory[:testMemory], slots: append([]value{left, right}, make([]value, f.slots)...)}
+	m := &machine{ctx: context.Background(), memory: memory[:testMemory], slots: make([]value, testSlots)}
+	m.slots[leftSlot], m.slots[rightSlot] = left, right
 	defer func() { e.memory, e.trap = string(memory), recover() }()
 	m.execute(f, 0)
-	clear(lanes[uint8](place(&m.slots[0]))[resultSize:])
-	return effect{result: m.slots[0]}
+	for i, size := range resultSizes {
+		clear(lanes[uint8](place(&m.slots[firstResult+i]))[size:])
+	}
+	return effect{slots: [spareSlot]value(m.slots)}
+}
+
+// testCode builds a function from instructions that are named by their handlers.
+type testCode struct{ translator }
+
+// add appends the instruction of a handler, and returns the bytes of its result.
+func (c *testCode) add(opcode meter.Opcode, to, left, right slot) (resultSize int) {
+	plain := opcode % ofVectors
+	moved := instruction{movesVector: opcode&ofVectors != 0, to: to, left: left, right: right}
+	switch plain {
+	case opBr, opBrIf, opIf:
+		c.emit(instruction{kind: map[meter.Opcode]kind{opBr: kindJump, opBrIf: kindJumpIf, opIf: kindJumpUnless}[plain], left: left})
+	case opSelect:
+		moved.kind, moved.left, moved.number = kindSelect, leftSlot, left
+		c.emit(moved)
+	case opLocalSet:
+		moved.opcode, moved.operation = plain, move
+		c.emit(moved)
+	default:
+		c.operands = []operand{{slot: left}, {slot: right}}
+		// These serve as an alignment and an offset, as a lane, and as a shuffle.
+		i := meter.Instruction{Opcode: plain, Immediates: []byte{0, 3, 31, 16, 15, 17, 2, 2, 30, 8, 24, 7, 23, 9, 20, 1}}
+		if !definitionOf(i).takesTwo {
+			c.operands = c.operands[:1]
+		}
+		c.compute(i)
+		c.code[len(c.code)-1].to = to
+	}
+	if moved.movesVector {
+		return vectorSize
+	}
+	return resultSizeOf(plain)
+}
+
+// finish returns the function without handlers, and with them. All its jumps lead to its end.
+func (c *testCode) finish() (inGo, linked *function) {
+	c.add(0x50, notJumped, notJumped, 0)
+	for at := range c.code {
+		if i := &c.code[at]; i.kind == kindJump || i.kind == kindJumpIf || i.kind == kindJumpUnless {
+			i.number = uint32(len(c.code))
+		}
+	}
+	c.emit(instruction{kind: kindReturn})
+	c.slots = testSlots
+	inGo = new(c.function)
+	inGo.code = slices.Clone(c.code)
+	c.link(0)
+	return inGo, &c.function
+}
+
+// testedOpcodes names the handlers that a [testCode] can hold. Random modules reach the others.
+func testedOpcodes(t *testing.T) []meter.Opcode {
+	testmode.Full(t)
+	if !hasHandlers {
+		t.Skip("this processor has no handlers")
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(handlers.byOpcode)), func(opcode meter.Opcode) bool {
+		return opcode&reversed != 0 || slices.Contains([]meter.Opcode{opLoop, opBrTable, opGlobalGet, opGlobalSet, opConst}, opcode%ofVectors)
+	})
 }
 
 // resultSizeOf goes by the numbers that the specification gives to opcodes.
@@ -66,39 +153,52 @@ func resultSizeOf(opcode meter.Opcode) int {
 	return vectorSize
 }
 
-func TestEachHandlerOfArithmeticOrMemoryDoesWhatGoDoes(t *testing.T) {
-	testmode.Full(t)
-	if !hasHandlers {
-		t.Skip("this processor has no handlers")
-	}
+func TestEachHandlerDoesWhatGoDoes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	half := func() uint64 {
-		edge := edges[random.IntN(len(edges))]
-		return []uint64{edge, edge, random.Uint64()<<32 | edge&math.MaxUint32, random.Uint64()}[random.IntN(4)]
-	}
-	for opcode := meter.Opcode(0x28); int(opcode) < opcodes; opcode++ {
-		if handlers[opcode] == 0 || opcode == opConst {
-			continue
-		}
-		// These serve as an alignment and an offset, as a lane, and as a shuffle.
-		immediates := []byte{0, 3, 31, 16, 15, 17, 2, 2, 30, 8, 24, 7, 23, 9, 20, 1}
-		made := translator{function: function{Function: meter.Function{Variables: 2}, slots: 3}, operands: []slot{0, 1}}
-		made.compute(meter.Instruction{Opcode: opcode, Immediates: immediates})
-		made.code[0].to = 0
-		made.emit(instruction{kind: kindReturn})
-		inGo := made.function
-		inGo.code = slices.Clone(inGo.code)
-		made.link(0)
-		if !made.code[0].handled {
-			t.Errorf("opcode %#x does not use its handler", opcode)
-		}
-		for range 4000 {
-			left, right, size := value{half(), half()}, value{half(), half()}, resultSizeOf(opcode)
-			if random.IntN(8) == 0 {
-				right = left
+	for _, opcode := range testedOpcodes(t) {
+		// Each of these changes nothing, and leaves an operand at hand in one form.
+		for _, before := range []meter.Opcode{opLocalSet, 0xbf, opLocalSet + ofVectors} {
+			for _, atHand := range []slot{leftSlot, rightSlot} {
+				var c testCode
+				c.add(before, atHand, atHand, 0)
+				size := c.add(opcode, firstResult, leftSlot, rightSlot)
+				inGo, linked := c.finish()
+				if !linked.code[1].handled || linked.code[1].handlerOpcode() != opcode {
+					t.Errorf("opcode %#x does not use its handler", opcode)
+				}
+				for range 1000 {
+					left, right := operandsOf(random)
+					if got, want := effectOf(linked, left, right, size), effectOf(inGo, left, right, size); got != want {
+						t.Fatalf("opcode %#x of %x and %x, after %#x of slot %d, gives %x, want %x", opcode, left, right, before, atHand, got, want)
+					}
+				}
 			}
-			if got, want := effectOf(&made.function, left, right, size), effectOf(&inGo, left, right, size); got != want {
-				t.Fatalf("opcode %#x of %x and %x gives %x, want %x", opcode, left, right, got, want)
+		}
+	}
+}
+
+func TestEachPairDoesWhatItsHandlersDoAlone(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	common := slices.DeleteFunc(testedOpcodes(t), func(opcode meter.Opcode) bool { return !handlers.byOpcode[opcode].isCommon })
+	for _, first := range common {
+		for _, second := range common {
+			for _, takes := range [][2]slot{{firstResult, rightSlot}, {rightSlot, firstResult}, {leftSlot, rightSlot}, {rightSlot, leftSlot}} {
+				build := func(between ...instruction) (linked *function, sizes []int) {
+					var c testCode
+					sizes = append(sizes, c.add(first, firstResult, leftSlot, rightSlot))
+					c.code = append(c.code, between...)
+					sizes = append(sizes, c.add(second, secondResult, takes[0], takes[1]))
+					_, linked = c.finish()
+					return linked, sizes
+				}
+				paired, sizes := build()
+				apart, _ := build(instruction{kind: kindMemorySize, to: spareSlot})
+				for range 16 {
+					left, right := operandsOf(random)
+					if got, want := effectOf(paired, left, right, sizes...), effectOf(apart, left, right, sizes...); got != want {
+						t.Fatalf("opcode %#x of %x and %x, then %#x of slots %d, gives %x, want %x", first, left, right, second, takes, got, want)
+					}
+				}
 			}
 		}
 	}

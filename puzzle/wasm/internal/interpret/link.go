@@ -6,24 +6,61 @@ import (
 	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
 )
 
-// link is an instruction as its handler reads it. A handler is a few lines of assembly that do what the
-// instruction does in Go, and then jump to the next one's. journal/faster-second-engine.md has the gain.
+// link is an instruction as its handler reads it. The handler may run the next link's instruction too.
+// That link still has a handler of its own, so a jump or Go can go on at any of them.
 type link struct {
 	handler uintptr
-	// Slots, immediates, globals and places in the code are given as offsets in bytes.
-	to, left, right, number uint32
+	// number is how far a jump goes, where an access ends, or the offset or address of a value, all in bytes.
+	number uint64
+	// Slots are given as offsets in bytes.
+	to, left, right uint32
+	steps           uint32
 }
 
 const (
 	linkSize  = unsafe.Sizeof(link{})
 	valueSize = uint32(unsafe.Sizeof(value{}))
-	opcodes   = int(meter.Vector) + 256
 )
 
 // opcodeOfKind names the handlers of the instructions that come from no one opcode.
 var opcodeOfKind = map[kind]meter.Opcode{
 	kindJump: opBr, kindJumpIf: opBrIf, kindJumpUnless: opIf, kindJumpTable: opBrTable, kindCharge: opLoop,
 	kindSelect: opSelect, kindGlobalGet: opGlobalGet, kindGlobalSet: opGlobalSet,
+}
+
+// held says which slot's value one of the handlers' registers has.
+type held struct {
+	slot slot
+	form form
+}
+
+// registers is what the handlers have at hand. A processor takes up to ten cycles to read what it has just stored.
+type registers struct{ integer, lanes held }
+
+func (r *registers) has(h held) bool { return h.form != asNothing && (r.integer == h || r.lanes == h) }
+
+func (r *registers) put(h held) {
+	switch h.form {
+	case asNothing:
+	case asInteger:
+		r.integer = h
+	default:
+		r.lanes = h
+	}
+}
+
+// pass follows a handler, which takes one slot and may write another.
+func (r *registers) pass(h *handler, left, to slot) {
+	r.put(held{left, h.takes})
+	if h.gives == asNothing {
+		return
+	}
+	for _, old := range []*held{&r.integer, &r.lanes} {
+		if old.slot == to {
+			*old = held{}
+		}
+	}
+	r.put(held{to, h.gives})
 }
 
 // link gives each instruction its handler, if the processor has any.
@@ -35,51 +72,106 @@ func (f *function) link(globals int) {
 		return
 	}
 	f.links = make([]link, len(f.code))
+	isJoin := f.joins()
+	var now registers
+	// before is the last instruction's handler if that can begin a pair, and skipped is the bytes of it that are not needed.
+	var before *handler
+	var skipped uintptr
 	for at := range f.code {
 		i := &f.code[at]
-		if opcode, found := opcodeOfKind[i.kind]; found {
-			i.opcode = opcode
+		h := handlers.byOpcode[i.handlerOpcode()]
+		l, inBounds := f.linkOf(at, globals)
+		if h == nil || !inBounds {
+			f.links[at], now, before = link{handler: handlers.exit()}, registers{}, nil
+			continue
 		}
-		number, inBounds := f.numberOf(at, globals)
-		i.handled = i.opcode != opUnreachable && handlers[i.opcode] != 0 &&
-			inBounds && int(max(i.to, i.left, i.right)) < f.slots && at+1 < len(f.code)
-		f.links[at] = link{handler: handlers[opUnreachable]}
-		if i.handled {
-			f.links[at] = linkOf(i, number)
+		if isJoin[at] {
+			now = registers{}
 		}
+		left, right := l.left, l.right
+		if other := handlers.swapped(h); other != nil && !now.has(held{left, h.takes}) && now.has(held{right, other.takes}) {
+			h, left, right = other, right, left
+		}
+		atHand := now.has(held{left, h.takes})
+		if before != nil && before.isCommon && h.isCommon {
+			f.links[at-1].handler = handlers.pair(before, h, atHand) + skipped
+		}
+		before, skipped = h, 0
+		if atHand {
+			skipped = fetchSizes[h.takes]
+		}
+		l.handler, l.to, l.left, l.right = handlers.alone(h)+skipped, i.to*valueSize, left*valueSize+uint32(i.laneAt), right*valueSize
+		f.links[at], i.handled, i.atHand = l, true, now
+		now.pass(h, left, i.to)
 	}
 }
 
-// linkOf names a lane as if it were a slot of its own.
-func linkOf(i *instruction, number uint32) link {
-	l := link{handler: handlers[i.opcode], to: i.to * valueSize, left: i.left * valueSize, right: i.right * valueSize, number: number}
-	if i.kind == kindStore {
-		l.right += uint32(i.laneAt)
-	} else {
-		l.left += uint32(i.laneAt)
+func (i *instruction) handlerOpcode() meter.Opcode {
+	opcode, found := opcodeOfKind[i.kind]
+	if !found {
+		opcode = i.opcode
 	}
-	return l
+	if i.movesVector {
+		opcode += ofVectors
+	}
+	return opcode
 }
 
-// numberOf returns an instruction's number as its handler reads it, and whether what that names exists.
-func (f *function) numberOf(at, globals int) (_ uint32, inBounds bool) {
+// joins marks the instructions that can be reached other than from the one before.
+func (f *function) joins() []bool {
+	isJoin := make([]bool, len(f.code)+1)
+	for at, i := range f.code {
+		switch i.kind {
+		case kindJump, kindJumpIf, kindJumpUnless:
+			isJoin[min(int(i.number), len(f.code))] = true
+		}
+		// An entry of a table follows the table, a jump, or an instruction without a handler.
+		if i.kind == kindJump || i.kind == kindJumpTable {
+			isJoin[at+1] = true
+		}
+	}
+	return isJoin
+}
+
+// linkOf returns an instruction's link, with no handler yet and with operands by their slots, and whether all that it names exists.
+// A handler's left operand is the one that tends to be computed last: the value of a store, and the condition of a select.
+func (f *function) linkOf(at, globals int) (l link, inBounds bool) {
 	i := &f.code[at]
 	number := int(i.number)
-	switch i.opcode {
-	case opBr, opBrIf, opIf:
-		return i.number * uint32(linkSize), number < len(f.code)
-	case opBrTable:
-		return i.number, at+1+number*tableEntrySize < len(f.code)
-	case opSelect:
-		return i.number * valueSize, number < f.slots
-	case opGlobalGet, opGlobalSet:
-		return i.number * valueSize, number < globals
-	case opConst:
-		return i.number * valueSize, number < len(f.immediates)
-	case opShuffle:
-		return i.number * valueSize, number+1 < len(f.immediates)
+	l, inBounds = link{left: i.left, right: i.right}, true
+	switch {
+	case i.kind == kindJump, i.kind == kindJumpIf, i.kind == kindJumpUnless:
+		if number+1 < len(f.code) && f.code[number].kind == kindCharge {
+			l.steps = f.code[number].number
+			number++
+		}
+		l.number, inBounds = uint64(number-at)*uint64(linkSize), number < len(f.code)
+	case i.kind == kindJumpTable:
+		l.number, inBounds = uint64(number), at+1+number*tableEntrySize < len(f.code)
+	case i.kind == kindCharge:
+		l.steps = i.number
+	case i.kind == kindSelect:
+		l.left, l.right, l.number, inBounds = i.number, i.left, uint64(i.right*valueSize), number < f.slots
+	case i.kind == kindGlobalGet, i.kind == kindGlobalSet:
+		l.number, inBounds = uint64(i.number*valueSize), number < globals
+	case i.kind == kindLoad:
+		l.number = uint64(i.number) + uint64(i.size)
+	case i.kind == kindStore:
+		l.left, l.right, l.number = i.right, i.left, uint64(i.number)+uint64(i.size)
+	case i.opcode == opConst:
+		l.number, inBounds = f.addressOfImmediates(number, 1)
+	case i.opcode == opShuffle:
+		l.number, inBounds = f.addressOfImmediates(number, 2)
 	}
-	return i.number, true
+	return l, inBounds && int(max(i.to, i.left, i.right)) < f.slots && at+1 < len(f.code)
+}
+
+// addressOfImmediates holds as long as the function, since Go moves nothing on its heap.
+func (f *function) addressOfImmediates(first, count int) (_ uint64, exist bool) {
+	if first+count > len(f.immediates) {
+		return 0, false
+	}
+	return uint64(uintptr(place(&f.immediates[first]))), true
 }
 
 // readLaneSizes has the bytes of a lane, for each vector instruction that extracts or stores one.

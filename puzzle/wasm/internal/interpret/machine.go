@@ -146,7 +146,7 @@ func (m *machine) execute(f *function, base int) {
 	for next := 0; ; {
 		i := &code[next]
 		if i.handled {
-			enter(m, f, &frame[:f.slots][0], uintptr(next)*linkSize)
+			enter(m, &f.links[0], uintptr(next)*linkSize, &frame[:f.slots][0], &frame[i.atHand.integer.slot], &frame[i.atHand.lanes.slot])
 			next = int(m.leftAt / linkSize)
 			i = &code[next]
 		}

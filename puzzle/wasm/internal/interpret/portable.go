@@ -2,9 +2,8 @@
 
 package interpret
 
-var (
-	hasHandlers bool
-	handlers    [opcodes]uintptr
-)
+var hasHandlers bool
 
-func enter(*machine, *function, *value, uintptr) { panic("this processor has no handlers") }
+func list(*[mostListed]listing) (count int, first uintptr) { return 0, 0 }
+
+func enter(*machine, *link, uintptr, *value, *value, *value) { panic("this processor has no handlers") }

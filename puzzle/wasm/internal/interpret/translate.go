@@ -32,6 +32,10 @@ type instruction struct {
 	// opcode names the handler that can run it, and handled is set if that does.
 	opcode  meter.Opcode
 	handled bool
+	// atHand is what the handler expects in its registers.
+	atHand registers
+	// movesVector is set if it moves or selects a value, and that is a vector.
+	movesVector bool
 	// size is the bytes of memory that a load or store touches.
 	size uint8
 	// laneAt is the first byte of the one lane that it extracts or stores, if any.
@@ -140,7 +144,7 @@ type translator struct {
 	module *meter.Program
 	pooled map[value]slot
 	// operands says where each value on the operand stack is. Each also has a home, by its depth.
-	operands []slot
+	operands []operand
 	blocks   []block
 	// loops counts the loops that have begun.
 	loops int
@@ -157,7 +161,7 @@ func (t *translator) translate() {
 		}
 	}
 	t.slots = int(t.home(0)) + 1
-	t.blocks = []block{{hasResult: t.Results != ""}}
+	t.blocks = []block{{result: (t.Results + string(rune(noResult)))[0]}}
 	for at := 0; at < len(t.Code); at++ {
 		if goesOn := t.translateOne(t.Code[at]); !goesOn {
 			at += t.skipUnreachable(t.Code[at+1:])
@@ -186,15 +190,17 @@ func (t *translator) translateOne(i meter.Instruction) (goesOn bool) {
 	case opDrop:
 		t.pop()
 	case opSelect, opSelectTyped:
-		condition, right, left := t.pop(), t.pop(), t.pop()
-		t.produce(instruction{kind: kindSelect, left: left, right: right, number: condition})
+		condition := t.pop()
+		isVector := t.top().isVector
+		right, left := t.pop(), t.pop()
+		t.produce(instruction{kind: kindSelect, movesVector: isVector, left: left, right: right, number: condition}, isVector)
 	case opLocalGet:
-		t.push(i.Numbers()[0])
+		t.push(t.variable(i.Numbers()[0]))
 	case opLocalSet:
 		t.setVariable(i.Numbers()[0])
 	case opLocalTee:
 		t.setVariable(i.Numbers()[0])
-		t.push(i.Numbers()[0])
+		t.push(t.variable(i.Numbers()[0]))
 	case opGlobalGet, opGlobalSet, opMemorySize, opMemoryGrow, opDataDrop, opMemoryInit, opMemoryCopy, opMemoryFill:
 		t.useState(i)
 	default:
@@ -211,13 +217,15 @@ func (t *translator) useState(i meter.Instruction) {
 	}
 	switch i.Opcode {
 	case opGlobalGet:
-		t.produce(instruction{kind: kindGlobalGet, number: index})
+		isVector := givesVector(t.module.Globals[index].Opcode)
+		t.produce(instruction{kind: kindGlobalGet, movesVector: isVector, number: index}, isVector)
 	case opGlobalSet:
-		t.emit(instruction{kind: kindGlobalSet, left: t.pop(), number: index})
+		isVector := t.top().isVector
+		t.emit(instruction{kind: kindGlobalSet, movesVector: isVector, left: t.pop(), number: index})
 	case opMemorySize:
-		t.produce(instruction{kind: kindMemorySize})
+		t.produce(instruction{kind: kindMemorySize}, false)
 	case opMemoryGrow:
-		t.produce(instruction{kind: kindMemoryGrow, left: t.pop()})
+		t.produce(instruction{kind: kindMemoryGrow, left: t.pop()}, false)
 	case opDataDrop:
 		t.emit(instruction{kind: kindDataDrop, number: index})
 	case opMemoryInit:
@@ -232,7 +240,7 @@ func (t *translator) useState(i meter.Instruction) {
 // compute translates a constant, a load, a store or arithmetic.
 func (t *translator) compute(i meter.Instruction) {
 	if constant, isConstant := constantOf(i); isConstant {
-		t.pushConstant(constant)
+		t.pushConstant(constant, givesVector(i.Opcode))
 		return
 	}
 	if i.Opcode == opBitselect {
@@ -258,16 +266,16 @@ func (t *translator) compute(i meter.Instruction) {
 	if d.kind == kindStore {
 		t.emit(made)
 	} else {
-		t.produce(made)
+		t.produce(made, givesVector(i.Opcode))
 	}
 }
 
-func (t *translator) pushConstant(constant value) {
+func (t *translator) pushConstant(constant value, isVector bool) {
 	if where, pooled := t.pooled[constant]; pooled {
-		t.push(where)
+		t.push(operand{where, isVector})
 		return
 	}
-	t.produce(instruction{opcode: opConst, number: t.addImmediates(constant), operation: func(to, _, _ place) { *as[value](to) = constant }})
+	t.produce(instruction{opcode: opConst, number: t.addImmediates(constant), operation: func(to, _, _ place) { *as[value](to) = constant }}, isVector)
 }
 
 // selectBits takes the three operands in two steps, as (ones ^ zeros) & mask ^ zeros.
@@ -276,7 +284,7 @@ func (t *translator) selectBits() {
 	partial := t.home(len(t.operands))
 	t.emit(instruction{opcode: opXorVectors, operation: xorVectors, to: partial, left: ones, right: zeros})
 	t.emit(instruction{opcode: opAndVectors, operation: andVectors, to: partial, left: partial, right: mask})
-	t.produce(instruction{opcode: opXorVectors, operation: xorVectors, left: partial, right: zeros})
+	t.produce(instruction{opcode: opXorVectors, operation: xorVectors, left: partial, right: zeros}, true)
 }
 
 func (t *translator) call(i meter.Instruction) {
@@ -290,6 +298,6 @@ func (t *translator) call(i meter.Instruction) {
 	made.to = t.popInOrder(len(callee.Params))
 	t.emit(made)
 	if callee.Results != "" {
-		t.push(made.to)
+		t.push(operand{made.to, callee.Results[0] == typeVector})
 	}
 }

@@ -27,6 +27,8 @@ type Function struct {
 	Type
 	// Variables counts its parameters and locals, and Frame is its share of [MaxStack].
 	Variables, Frame uint32
+	// VariableTypes has a byte for each of those.
+	VariableTypes string
 	// Steps holds the cost of entering it, then that of a turn of each loop in order.
 	Steps []uint32
 	Code  []Instruction
@@ -117,7 +119,9 @@ func (m *Module) Program() *Program {
 		for r := (reader{rest: f.code}); r.more(); {
 			code = append(code, r.instruction().decoded())
 		}
-		p.Functions = append(p.Functions, Function{Type: f.Type, Variables: f.variables, Frame: f.frame(), Steps: f.steps, Code: code})
+		p.Functions = append(p.Functions, Function{
+			Type: f.Type, Variables: f.variables, VariableTypes: string(m.followTypes(&f).variables), Frame: f.frame(), Steps: f.steps, Code: code,
+		})
 	}
 	return p
 }

@@ -1,0 +1,286 @@
+// The instructions that have handlers. A line has an opcode, the register in which the instruction takes its
+// left operand, the one in which it gives its result, and its body. handlers_amd64.s defines those.
+
+// COMMON lists what compilers emit most. Each pair of these has handlers too, so the code grows with the square of their number.
+#define COMMON(each, with) \
+	each(with, 0x04, INTEGER, NOTHING, BRANCH(JNE)) \ // jumpUnless
+	each(with, 0x0c, NOTHING, NOTHING, JUMP) \ // jump
+	each(with, 0x0d, INTEGER, NOTHING, BRANCH(JEQ)) \ // jumpIf
+	each(with, 0x1b, INTEGER, INTEGER, SELECT) \ // select
+	each(with, 0x21, INTEGER, INTEGER, AS_IT_IS) \ // move
+	each(with, 0x28, INTEGER, INTEGER, LOAD(4, MOVL, ACC)) \ // i32Load
+	each(with, 0x29, INTEGER, INTEGER, LOAD(8, MOVQ, ACC)) \ // i64Load
+	each(with, 0x2a, INTEGER, FLOAT, LOAD(4, MOVSS, X0)) \ // f32Load
+	each(with, 0x2b, INTEGER, FLOAT, LOAD(8, MOVSD, X0)) \ // f64Load
+	each(with, 0x2d, INTEGER, INTEGER, LOAD(1, MOVBQZX, ACC)) \ // i32Load8U
+	each(with, 0x36, INTEGER, NOTHING, STORE(4, MOVL, ACC)) \ // i32Store
+	each(with, 0x37, INTEGER, NOTHING, STORE(8, MOVQ, ACC)) \ // i64Store
+	each(with, 0x38, FLOAT, NOTHING, STORE(4, MOVSS, X0)) \ // f32Store
+	each(with, 0x39, FLOAT, NOTHING, STORE(8, MOVSD, X0)) \ // f64Store
+	each(with, 0x3a, INTEGER, NOTHING, STORE(1, MOVB, ACC)) \ // i32Store8
+	each(with, 0x6a, INTEGER, INTEGER, TWO(ADDL)) \ // i32Add
+	each(with, 0x6b, INTEGER, INTEGER, TWO(SUBL)) \ // i32Sub
+	each(with, 0x6c, INTEGER, INTEGER, TWO(IMULL)) \ // i32Mul
+	each(with, 0x71, INTEGER, INTEGER, TWO(ANDL)) \ // i32And
+	each(with, 0x72, INTEGER, INTEGER, TWO(ORL)) \ // i32Or
+	each(with, 0x73, INTEGER, INTEGER, TWO(XORL)) \ // i32Xor
+	each(with, 0x74, INTEGER, INTEGER, SHIFT(SHLL)) \ // i32Shl
+	each(with, 0x76, INTEGER, INTEGER, SHIFT(SHRL)) \ // i32ShrU
+	each(with, 0x77, INTEGER, INTEGER, SHIFT(ROLL)) \ // i32Rotl
+	each(with, 0x7c, INTEGER, INTEGER, TWO(ADDQ)) \ // i64Add
+	each(with, 0x7e, INTEGER, INTEGER, TWO(IMULQ)) \ // i64Mul
+	each(with, 0x83, INTEGER, INTEGER, TWO(ANDQ)) \ // i64And
+	each(with, 0x84, INTEGER, INTEGER, TWO(ORQ)) \ // i64Or
+	each(with, 0x85, INTEGER, INTEGER, TWO(XORQ)) \ // i64Xor
+	each(with, 0x86, INTEGER, INTEGER, SHIFT(SHLQ)) \ // i64Shl
+	each(with, 0x88, INTEGER, INTEGER, SHIFT(SHRQ)) \ // i64ShrU
+	each(with, 0x89, INTEGER, INTEGER, SHIFT(ROLQ)) \ // i64Rotl
+	each(with, 0x92, FLOAT, FLOAT, FLOAT_TWO(ADDSS, UCOMISS)) \ // f32Add
+	each(with, 0x93, FLOAT, FLOAT, FLOAT_TWO(SUBSS, UCOMISS)) \ // f32Sub
+	each(with, 0x94, FLOAT, FLOAT, FLOAT_TWO(MULSS, UCOMISS)) \ // f32Mul
+	each(with, 0xa0, FLOAT, FLOAT, FLOAT_TWO(ADDSD, UCOMISD)) \ // f64Add
+	each(with, 0xa1, FLOAT, FLOAT, FLOAT_TWO(SUBSD, UCOMISD)) \ // f64Sub
+	each(with, 0xa2, FLOAT, FLOAT, FLOAT_TWO(MULSD, UCOMISD)) \ // f64Mul
+	each(with, VECTOR+0, INTEGER, LANES, LOAD(16, MOVOU, X0)) \ // v128Load
+	each(with, VECTOR+11, LANES, NOTHING, STORE(16, MOVOU, X0)) \ // v128Store
+	each(with, VECTOR+78, LANES, LANES, LANES_TWO(PAND)) \ // v128And
+	each(with, VECTOR+80, LANES, LANES, LANES_TWO(POR)) \ // v128Or
+	each(with, VECTOR+81, LANES, LANES, LANES_TWO(PXOR)) \ // v128Xor
+	each(with, VECTOR+173, LANES, LANES, SHIFT_LANES(PSRLL, 32)) \ // i32x4ShrU
+	each(with, VECTOR+174, LANES, LANES, LANES_TWO(PADDL)) \ // i32x4Add
+	each(with, VECTOR+181, LANES, LANES, LANES_TWO(PMULLD)) \ // i32x4Mul
+	each(with, VECTOR+205, LANES, LANES, SHIFT_LANES(PSRLQ, 64)) \ // i64x2ShrU
+	each(with, VECTOR+206, LANES, LANES, LANES_TWO(PADDQ)) \ // i64x2Add
+	each(with, VECTOR+213, LANES, LANES, MULTIPLY_HALVES) \ // i64x2Mul
+	each(with, VECTOR+228, LANES, LANES, FLOAT_LANES(ADDPS, CMPPS)) \ // f32x4Add
+	each(with, VECTOR+230, LANES, LANES, FLOAT_LANES(MULPS, CMPPS)) \ // f32x4Mul
+	each(with, VECTOR+240, LANES, LANES, FLOAT_LANES(ADDPD, CMPPD)) \ // f64x2Add
+	each(with, VECTOR+242, LANES, LANES, FLOAT_LANES(MULPD, CMPPD)) \ // f64x2Mul
+	each(with, OF_VECTORS+0x21, LANES, LANES, AS_IT_IS) // move
+
+#define OTHERS(each, with) \
+	each(with, 0x03, NOTHING, NOTHING, CHARGE) \ // charge
+	each(with, 0x0e, INTEGER, NOTHING, JUMP_TABLE) \ // jumpTable
+	each(with, 0x23, NOTHING, INTEGER, GET_GLOBAL(MOVQ, ACC)) \ // globalGet
+	each(with, 0x24, INTEGER, NOTHING, SET_GLOBAL(MOVQ, ACC)) \ // globalSet
+	each(with, 0x2c, INTEGER, INTEGER, LOAD(1, MOVBQSX, ACC)) \ // i32Load8S
+	each(with, 0x2e, INTEGER, INTEGER, LOAD(2, MOVWQSX, ACC)) \ // i32Load16S
+	each(with, 0x2f, INTEGER, INTEGER, LOAD(2, MOVWQZX, ACC)) \ // i32Load16U
+	each(with, 0x30, INTEGER, INTEGER, LOAD(1, MOVBQSX, ACC)) \ // i64Load8S
+	each(with, 0x31, INTEGER, INTEGER, LOAD(1, MOVBQZX, ACC)) \ // i64Load8U
+	each(with, 0x32, INTEGER, INTEGER, LOAD(2, MOVWQSX, ACC)) \ // i64Load16S
+	each(with, 0x33, INTEGER, INTEGER, LOAD(2, MOVWQZX, ACC)) \ // i64Load16U
+	each(with, 0x34, INTEGER, INTEGER, LOAD(4, MOVLQSX, ACC)) \ // i64Load32S
+	each(with, 0x35, INTEGER, INTEGER, LOAD(4, MOVL, ACC)) \ // i64Load32U
+	each(with, 0x3b, INTEGER, NOTHING, STORE(2, MOVW, ACC)) \ // i32Store16
+	each(with, 0x3c, INTEGER, NOTHING, STORE(1, MOVB, ACC)) \ // i64Store8
+	each(with, 0x3d, INTEGER, NOTHING, STORE(2, MOVW, ACC)) \ // i64Store16
+	each(with, 0x3e, INTEGER, NOTHING, STORE(4, MOVL, ACC)) \ // i64Store32
+	each(with, 0x41, NOTHING, LANES, CONSTANT) \ // constant
+	each(with, 0x45, INTEGER, INTEGER, IS_ZERO(CMPL)) \ // i32Eqz
+	each(with, 0x46, INTEGER, INTEGER, COMPARE(CMPL, SETEQ)) \ // i32Eq
+	each(with, 0x47, INTEGER, INTEGER, COMPARE(CMPL, SETNE)) \ // i32Ne
+	each(with, 0x48, INTEGER, INTEGER, COMPARE(CMPL, SETLT)) \ // i32LtS
+	each(with, 0x49, INTEGER, INTEGER, COMPARE(CMPL, SETCS)) \ // i32LtU
+	each(with, 0x4a, INTEGER, INTEGER, COMPARE(CMPL, SETGT)) \ // i32GtS
+	each(with, 0x4b, INTEGER, INTEGER, COMPARE(CMPL, SETHI)) \ // i32GtU
+	each(with, 0x4c, INTEGER, INTEGER, COMPARE(CMPL, SETLE)) \ // i32LeS
+	each(with, 0x4d, INTEGER, INTEGER, COMPARE(CMPL, SETLS)) \ // i32LeU
+	each(with, 0x4e, INTEGER, INTEGER, COMPARE(CMPL, SETGE)) \ // i32GeS
+	each(with, 0x4f, INTEGER, INTEGER, COMPARE(CMPL, SETCC)) \ // i32GeU
+	each(with, 0x50, INTEGER, INTEGER, IS_ZERO(CMPQ)) \ // i64Eqz
+	each(with, 0x51, INTEGER, INTEGER, COMPARE(CMPQ, SETEQ)) \ // i64Eq
+	each(with, 0x52, INTEGER, INTEGER, COMPARE(CMPQ, SETNE)) \ // i64Ne
+	each(with, 0x53, INTEGER, INTEGER, COMPARE(CMPQ, SETLT)) \ // i64LtS
+	each(with, 0x54, INTEGER, INTEGER, COMPARE(CMPQ, SETCS)) \ // i64LtU
+	each(with, 0x55, INTEGER, INTEGER, COMPARE(CMPQ, SETGT)) \ // i64GtS
+	each(with, 0x56, INTEGER, INTEGER, COMPARE(CMPQ, SETHI)) \ // i64GtU
+	each(with, 0x57, INTEGER, INTEGER, COMPARE(CMPQ, SETLE)) \ // i64LeS
+	each(with, 0x58, INTEGER, INTEGER, COMPARE(CMPQ, SETLS)) \ // i64LeU
+	each(with, 0x59, INTEGER, INTEGER, COMPARE(CMPQ, SETGE)) \ // i64GeS
+	each(with, 0x5a, INTEGER, INTEGER, COMPARE(CMPQ, SETCC)) \ // i64GeU
+	each(with, 0x5b, FLOAT, INTEGER, FLOAT_COMPARE(CMPSS, EQUAL)) \ // f32Eq
+	each(with, 0x5c, FLOAT, INTEGER, FLOAT_COMPARE(CMPSS, UNEQUAL)) \ // f32Ne
+	each(with, 0x5d, FLOAT, INTEGER, FLOAT_COMPARE(CMPSS, LESS)) \ // f32Lt
+	each(with, 0x5e, FLOAT, INTEGER, FLOAT_COMPARE_REVERSED(CMPSS, LESS)) \ // f32Gt
+	each(with, 0x5f, FLOAT, INTEGER, FLOAT_COMPARE(CMPSS, NOT_ABOVE)) \ // f32Le
+	each(with, 0x60, FLOAT, INTEGER, FLOAT_COMPARE_REVERSED(CMPSS, NOT_ABOVE)) \ // f32Ge
+	each(with, 0x61, FLOAT, INTEGER, FLOAT_COMPARE(CMPSD, EQUAL)) \ // f64Eq
+	each(with, 0x62, FLOAT, INTEGER, FLOAT_COMPARE(CMPSD, UNEQUAL)) \ // f64Ne
+	each(with, 0x63, FLOAT, INTEGER, FLOAT_COMPARE(CMPSD, LESS)) \ // f64Lt
+	each(with, 0x64, FLOAT, INTEGER, FLOAT_COMPARE_REVERSED(CMPSD, LESS)) \ // f64Gt
+	each(with, 0x65, FLOAT, INTEGER, FLOAT_COMPARE(CMPSD, NOT_ABOVE)) \ // f64Le
+	each(with, 0x66, FLOAT, INTEGER, FLOAT_COMPARE_REVERSED(CMPSD, NOT_ABOVE)) \ // f64Ge
+	each(with, 0x6d, INTEGER, INTEGER, DIVIDE(MOVL, TESTL, CDQ, IDIVL, AX)) \ // i32DivS
+	each(with, 0x6e, INTEGER, INTEGER, DIVIDE(MOVL, TESTL, UNSIGNED, DIVL, AX)) \ // i32DivU
+	each(with, 0x6f, INTEGER, INTEGER, DIVIDE(MOVL, TESTL, CDQ, IDIVL, DX)) \ // i32RemS
+	each(with, 0x70, INTEGER, INTEGER, DIVIDE(MOVL, TESTL, UNSIGNED, DIVL, DX)) \ // i32RemU
+	each(with, 0x75, INTEGER, INTEGER, SHIFT(SARL)) \ // i32ShrS
+	each(with, 0x78, INTEGER, INTEGER, SHIFT(RORL)) \ // i32Rotr
+	each(with, 0x7d, INTEGER, INTEGER, TWO(SUBQ)) \ // i64Sub
+	each(with, 0x7f, INTEGER, INTEGER, DIVIDE(MOVQ, TESTQ, CQO, IDIVQ, AX)) \ // i64DivS
+	each(with, 0x80, INTEGER, INTEGER, DIVIDE(MOVQ, TESTQ, UNSIGNED, DIVQ, AX)) \ // i64DivU
+	each(with, 0x81, INTEGER, INTEGER, DIVIDE(MOVQ, TESTQ, CQO, IDIVQ, DX)) \ // i64RemS
+	each(with, 0x82, INTEGER, INTEGER, DIVIDE(MOVQ, TESTQ, UNSIGNED, DIVQ, DX)) \ // i64RemU
+	each(with, 0x87, INTEGER, INTEGER, SHIFT(SARQ)) \ // i64ShrS
+	each(with, 0x8a, INTEGER, INTEGER, SHIFT(RORQ)) \ // i64Rotr
+	each(with, 0x8b, FLOAT, FLOAT, SIGN(PANDN, 31)) \ // f32Abs
+	each(with, 0x8c, FLOAT, FLOAT, SIGN(PXOR, 31)) \ // f32Neg
+	each(with, 0x91, FLOAT, FLOAT, FLOAT_ONE(SQRTSS, UCOMISS)) \ // f32Sqrt
+	each(with, 0x95, FLOAT, FLOAT, FLOAT_TWO(DIVSS, UCOMISS)) \ // f32Div
+	each(with, 0x99, FLOAT, FLOAT, SIGN(PANDN, 63)) \ // f64Abs
+	each(with, 0x9a, FLOAT, FLOAT, SIGN(PXOR, 63)) \ // f64Neg
+	each(with, 0x9f, FLOAT, FLOAT, FLOAT_ONE(SQRTSD, UCOMISD)) \ // f64Sqrt
+	each(with, 0xa3, FLOAT, FLOAT, FLOAT_TWO(DIVSD, UCOMISD)) \ // f64Div
+	each(with, 0xa7, INTEGER, INTEGER, ONE(MOVL)) \ // i32Wrap
+	each(with, 0xa8, FLOAT, INTEGER, TO_WHOLE(CVTTSS2SL, CMPL)) \ // i32OfF32
+	each(with, 0xaa, FLOAT, INTEGER, TO_WHOLE(CVTTSD2SL, CMPL)) \ // i32OfF64
+	each(with, 0xac, INTEGER, INTEGER, ONE(MOVLQSX)) \ // i64OfI32S
+	each(with, 0xad, INTEGER, INTEGER, ONE(MOVL)) \ // i64OfI32U
+	each(with, 0xae, FLOAT, INTEGER, TO_WHOLE(CVTTSS2SQ, CMPQ)) \ // i64OfF32
+	each(with, 0xb0, FLOAT, INTEGER, TO_WHOLE(CVTTSD2SQ, CMPQ)) \ // i64OfF64
+	each(with, 0xb2, INTEGER, FLOAT, TO_FLOAT(MOVL, CVTSL2SS)) \ // f32OfI32S
+	each(with, 0xb3, INTEGER, FLOAT, TO_FLOAT(MOVL, CVTSQ2SS)) \ // f32OfI32U
+	each(with, 0xb4, INTEGER, FLOAT, TO_FLOAT(MOVQ, CVTSQ2SS)) \ // f32OfI64S
+	each(with, 0xb6, FLOAT, FLOAT, FLOAT_ONE(CVTSD2SS, UCOMISS)) \ // f32OfF64
+	each(with, 0xb7, INTEGER, FLOAT, TO_FLOAT(MOVL, CVTSL2SD)) \ // f64OfI32S
+	each(with, 0xb8, INTEGER, FLOAT, TO_FLOAT(MOVL, CVTSQ2SD)) \ // f64OfI32U
+	each(with, 0xb9, INTEGER, FLOAT, TO_FLOAT(MOVQ, CVTSQ2SD)) \ // f64OfI64S
+	each(with, 0xbb, FLOAT, FLOAT, FLOAT_ONE(CVTSS2SD, UCOMISD)) \ // f64OfF32
+	each(with, 0xbc, FLOAT, INTEGER, BITS(X0, ACC)) \ // i32Bits
+	each(with, 0xbd, FLOAT, INTEGER, BITS(X0, ACC)) \ // i64Bits
+	each(with, 0xbe, INTEGER, FLOAT, BITS(ACC, X0)) \ // f32Bits
+	each(with, 0xbf, INTEGER, FLOAT, BITS(ACC, X0)) \ // f64Bits
+	each(with, 0xc0, INTEGER, INTEGER, ONE(MOVBQSX)) \ // i32Extend8
+	each(with, 0xc1, INTEGER, INTEGER, ONE(MOVWQSX)) \ // i32Extend16
+	each(with, 0xc2, INTEGER, INTEGER, ONE(MOVBQSX)) \ // i64Extend8
+	each(with, 0xc3, INTEGER, INTEGER, ONE(MOVWQSX)) \ // i64Extend16
+	each(with, 0xc4, INTEGER, INTEGER, ONE(MOVLQSX)) \ // i64Extend32
+	each(with, BULK+0, FLOAT, INTEGER, TO_WHOLE(CVTTSS2SL, CMPL)) \ // i32NearF32
+	each(with, BULK+2, FLOAT, INTEGER, TO_WHOLE(CVTTSD2SL, CMPL)) \ // i32NearF64
+	each(with, BULK+4, FLOAT, INTEGER, TO_WHOLE(CVTTSS2SQ, CMPQ)) \ // i64NearF32
+	each(with, BULK+6, FLOAT, INTEGER, TO_WHOLE(CVTTSD2SQ, CMPQ)) \ // i64NearF64
+	each(with, VECTOR+1, INTEGER, LANES, LOAD(8, PMOVSXBW, X0)) \ // v128Load8x8S
+	each(with, VECTOR+2, INTEGER, LANES, LOAD(8, PMOVZXBW, X0)) \ // v128Load8x8U
+	each(with, VECTOR+3, INTEGER, LANES, LOAD(8, PMOVSXWD, X0)) \ // v128Load16x4S
+	each(with, VECTOR+4, INTEGER, LANES, LOAD(8, PMOVZXWD, X0)) \ // v128Load16x4U
+	each(with, VECTOR+5, INTEGER, LANES, LOAD(8, PMOVSXDQ, X0)) \ // v128Load32x2S
+	each(with, VECTOR+6, INTEGER, LANES, LOAD(8, PMOVZXDQ, X0)) \ // v128Load32x2U
+	each(with, VECTOR+9, INTEGER, LANES, LOAD(4, MOVSS, X0); SPLAT32) \ // v128Load32Splat
+	each(with, VECTOR+10, INTEGER, LANES, LOAD(8, MOVDDUP, X0)) \ // v128Load64Splat
+	each(with, VECTOR+13, LANES, LANES, SHUFFLE) \ // shuffle
+	each(with, VECTOR+17, INTEGER, LANES, BITS(ACC, X0); SPLAT32) \ // i32x4Splat
+	each(with, VECTOR+18, INTEGER, LANES, BITS(ACC, X0); LANES_ONE(MOVDDUP)) \ // i64x2Splat
+	each(with, VECTOR+19, FLOAT, LANES, SPLAT32) \ // f32x4Splat
+	each(with, VECTOR+20, FLOAT, LANES, LANES_ONE(MOVDDUP)) \ // f64x2Splat
+	each(with, VECTOR+21, NOTHING, INTEGER, EXTRACT(MOVBQSX, ACC)) \ // i8x16LaneS
+	each(with, VECTOR+22, NOTHING, INTEGER, EXTRACT(MOVBQZX, ACC)) \ // i8x16LaneU
+	each(with, VECTOR+24, NOTHING, INTEGER, EXTRACT(MOVWQSX, ACC)) \ // i16x8LaneS
+	each(with, VECTOR+25, NOTHING, INTEGER, EXTRACT(MOVWQZX, ACC)) \ // i16x8LaneU
+	each(with, VECTOR+27, NOTHING, INTEGER, EXTRACT(MOVL, ACC)) \ // i32x4Lane
+	each(with, VECTOR+29, NOTHING, INTEGER, EXTRACT(MOVQ, ACC)) \ // i64x2Lane
+	each(with, VECTOR+31, NOTHING, FLOAT, EXTRACT(MOVSS, X0)) \ // f32x4Lane
+	each(with, VECTOR+33, NOTHING, FLOAT, EXTRACT(MOVSD, X0)) \ // f64x2Lane
+	each(with, VECTOR+35, LANES, LANES, LANES_TWO(PCMPEQB)) \ // i8x16Eq
+	each(with, VECTOR+37, LANES, LANES, LANES_REVERSED(PCMPGTB)) \ // i8x16LtS
+	each(with, VECTOR+39, LANES, LANES, LANES_TWO(PCMPGTB)) \ // i8x16GtS
+	each(with, VECTOR+45, LANES, LANES, LANES_TWO(PCMPEQW)) \ // i16x8Eq
+	each(with, VECTOR+47, LANES, LANES, LANES_REVERSED(PCMPGTW)) \ // i16x8LtS
+	each(with, VECTOR+49, LANES, LANES, LANES_TWO(PCMPGTW)) \ // i16x8GtS
+	each(with, VECTOR+55, LANES, LANES, LANES_TWO(PCMPEQL)) \ // i32x4Eq
+	each(with, VECTOR+57, LANES, LANES, LANES_REVERSED(PCMPGTL)) \ // i32x4LtS
+	each(with, VECTOR+59, LANES, LANES, LANES_TWO(PCMPGTL)) \ // i32x4GtS
+	each(with, VECTOR+65, LANES, LANES, COMPARE_LANES(CMPPS, EQUAL)) \ // f32x4Eq
+	each(with, VECTOR+66, LANES, LANES, COMPARE_LANES(CMPPS, UNEQUAL)) \ // f32x4Ne
+	each(with, VECTOR+67, LANES, LANES, COMPARE_LANES(CMPPS, LESS)) \ // f32x4Lt
+	each(with, VECTOR+68, LANES, LANES, COMPARE_LANES_REVERSED(CMPPS, LESS)) \ // f32x4Gt
+	each(with, VECTOR+69, LANES, LANES, COMPARE_LANES(CMPPS, NOT_ABOVE)) \ // f32x4Le
+	each(with, VECTOR+70, LANES, LANES, COMPARE_LANES_REVERSED(CMPPS, NOT_ABOVE)) \ // f32x4Ge
+	each(with, VECTOR+71, LANES, LANES, COMPARE_LANES(CMPPD, EQUAL)) \ // f64x2Eq
+	each(with, VECTOR+72, LANES, LANES, COMPARE_LANES(CMPPD, UNEQUAL)) \ // f64x2Ne
+	each(with, VECTOR+73, LANES, LANES, COMPARE_LANES(CMPPD, LESS)) \ // f64x2Lt
+	each(with, VECTOR+74, LANES, LANES, COMPARE_LANES_REVERSED(CMPPD, LESS)) \ // f64x2Gt
+	each(with, VECTOR+75, LANES, LANES, COMPARE_LANES(CMPPD, NOT_ABOVE)) \ // f64x2Le
+	each(with, VECTOR+76, LANES, LANES, COMPARE_LANES_REVERSED(CMPPD, NOT_ABOVE)) \ // f64x2Ge
+	each(with, VECTOR+79, LANES, LANES, LANES_REVERSED(PANDN)) \ // v128AndNot
+	each(with, VECTOR+88, NOTHING, NOTHING, STORE_LANE(1, MOVB)) \ // v128Store8Lane
+	each(with, VECTOR+89, NOTHING, NOTHING, STORE_LANE(2, MOVW)) \ // v128Store16Lane
+	each(with, VECTOR+90, NOTHING, NOTHING, STORE_LANE(4, MOVL)) \ // v128Store32Lane
+	each(with, VECTOR+91, NOTHING, NOTHING, STORE_LANE(8, MOVQ)) \ // v128Store64Lane
+	each(with, VECTOR+92, INTEGER, LANES, LOAD(4, MOVSS, X0)) \ // v128Load32Zero
+	each(with, VECTOR+93, INTEGER, LANES, LOAD(8, MOVSD, X0)) \ // v128Load64Zero
+	each(with, VECTOR+101, LANES, LANES, LANES_TWO(PACKSSWB)) \ // i8x16NarrowS
+	each(with, VECTOR+102, LANES, LANES, LANES_TWO(PACKUSWB)) \ // i8x16NarrowU
+	each(with, VECTOR+110, LANES, LANES, LANES_TWO(PADDB)) \ // i8x16Add
+	each(with, VECTOR+111, LANES, LANES, LANES_TWO(PADDSB)) \ // i8x16AddSatS
+	each(with, VECTOR+112, LANES, LANES, LANES_TWO(PADDUSB)) \ // i8x16AddSatU
+	each(with, VECTOR+113, LANES, LANES, LANES_TWO(PSUBB)) \ // i8x16Sub
+	each(with, VECTOR+114, LANES, LANES, LANES_TWO(PSUBSB)) \ // i8x16SubSatS
+	each(with, VECTOR+115, LANES, LANES, LANES_TWO(PSUBUSB)) \ // i8x16SubSatU
+	each(with, VECTOR+118, LANES, LANES, LANES_TWO(PMINSB)) \ // i8x16MinS
+	each(with, VECTOR+119, LANES, LANES, LANES_TWO(PMINUB)) \ // i8x16MinU
+	each(with, VECTOR+120, LANES, LANES, LANES_TWO(PMAXSB)) \ // i8x16MaxS
+	each(with, VECTOR+121, LANES, LANES, LANES_TWO(PMAXUB)) \ // i8x16MaxU
+	each(with, VECTOR+123, LANES, LANES, LANES_TWO(PAVGB)) \ // i8x16Average
+	each(with, VECTOR+133, LANES, LANES, LANES_TWO(PACKSSLW)) \ // i16x8NarrowS
+	each(with, VECTOR+134, LANES, LANES, LANES_TWO(PACKUSDW)) \ // i16x8NarrowU
+	each(with, VECTOR+135, LANES, LANES, LANES_ONE(PMOVSXBW)) \ // i16x8OfLowS
+	each(with, VECTOR+136, LANES, LANES, WIDEN_HIGH(PMOVSXBW)) \ // i16x8OfHighS
+	each(with, VECTOR+137, LANES, LANES, LANES_ONE(PMOVZXBW)) \ // i16x8OfLowU
+	each(with, VECTOR+138, LANES, LANES, WIDEN_HIGH(PMOVZXBW)) \ // i16x8OfHighU
+	each(with, VECTOR+139, LANES, LANES, SHIFT_LANES(PSLLW, 16)) \ // i16x8Shl
+	each(with, VECTOR+140, LANES, LANES, SHIFT_LANES(PSRAW, 16)) \ // i16x8ShrS
+	each(with, VECTOR+141, LANES, LANES, SHIFT_LANES(PSRLW, 16)) \ // i16x8ShrU
+	each(with, VECTOR+142, LANES, LANES, LANES_TWO(PADDW)) \ // i16x8Add
+	each(with, VECTOR+143, LANES, LANES, LANES_TWO(PADDSW)) \ // i16x8AddSatS
+	each(with, VECTOR+144, LANES, LANES, LANES_TWO(PADDUSW)) \ // i16x8AddSatU
+	each(with, VECTOR+145, LANES, LANES, LANES_TWO(PSUBW)) \ // i16x8Sub
+	each(with, VECTOR+146, LANES, LANES, LANES_TWO(PSUBSW)) \ // i16x8SubSatS
+	each(with, VECTOR+147, LANES, LANES, LANES_TWO(PSUBUSW)) \ // i16x8SubSatU
+	each(with, VECTOR+149, LANES, LANES, LANES_TWO(PMULLW)) \ // i16x8Mul
+	each(with, VECTOR+150, LANES, LANES, LANES_TWO(PMINSW)) \ // i16x8MinS
+	each(with, VECTOR+151, LANES, LANES, LANES_TWO(PMINUW)) \ // i16x8MinU
+	each(with, VECTOR+152, LANES, LANES, LANES_TWO(PMAXSW)) \ // i16x8MaxS
+	each(with, VECTOR+153, LANES, LANES, LANES_TWO(PMAXUW)) \ // i16x8MaxU
+	each(with, VECTOR+155, LANES, LANES, LANES_TWO(PAVGW)) \ // i16x8Average
+	each(with, VECTOR+167, LANES, LANES, LANES_ONE(PMOVSXWD)) \ // i32x4OfLowS
+	each(with, VECTOR+168, LANES, LANES, WIDEN_HIGH(PMOVSXWD)) \ // i32x4OfHighS
+	each(with, VECTOR+169, LANES, LANES, LANES_ONE(PMOVZXWD)) \ // i32x4OfLowU
+	each(with, VECTOR+170, LANES, LANES, WIDEN_HIGH(PMOVZXWD)) \ // i32x4OfHighU
+	each(with, VECTOR+171, LANES, LANES, SHIFT_LANES(PSLLL, 32)) \ // i32x4Shl
+	each(with, VECTOR+172, LANES, LANES, SHIFT_LANES(PSRAL, 32)) \ // i32x4ShrS
+	each(with, VECTOR+177, LANES, LANES, LANES_TWO(PSUBL)) \ // i32x4Sub
+	each(with, VECTOR+182, LANES, LANES, LANES_TWO(PMINSD)) \ // i32x4MinS
+	each(with, VECTOR+183, LANES, LANES, LANES_TWO(PMINUD)) \ // i32x4MinU
+	each(with, VECTOR+184, LANES, LANES, LANES_TWO(PMAXSD)) \ // i32x4MaxS
+	each(with, VECTOR+185, LANES, LANES, LANES_TWO(PMAXUD)) \ // i32x4MaxU
+	each(with, VECTOR+186, LANES, LANES, LANES_TWO(PMADDWL)) \ // i32x4Dot
+	each(with, VECTOR+199, LANES, LANES, LANES_ONE(PMOVSXDQ)) \ // i64x2OfLowS
+	each(with, VECTOR+200, LANES, LANES, WIDEN_HIGH(PMOVSXDQ)) \ // i64x2OfHighS
+	each(with, VECTOR+201, LANES, LANES, LANES_ONE(PMOVZXDQ)) \ // i64x2OfLowU
+	each(with, VECTOR+202, LANES, LANES, WIDEN_HIGH(PMOVZXDQ)) \ // i64x2OfHighU
+	each(with, VECTOR+203, LANES, LANES, SHIFT_LANES(PSLLQ, 64)) \ // i64x2Shl
+	each(with, VECTOR+209, LANES, LANES, LANES_TWO(PSUBQ)) \ // i64x2Sub
+	each(with, VECTOR+227, LANES, LANES, FLOAT_LANES_ONE(SQRTPS, CMPPS)) \ // f32x4Sqrt
+	each(with, VECTOR+229, LANES, LANES, FLOAT_LANES(SUBPS, CMPPS)) \ // f32x4Sub
+	each(with, VECTOR+231, LANES, LANES, FLOAT_LANES(DIVPS, CMPPS)) \ // f32x4Div
+	each(with, VECTOR+234, LANES, LANES, LANES_REVERSED(MINPS)) \ // f32x4Lesser
+	each(with, VECTOR+235, LANES, LANES, LANES_REVERSED(MAXPS)) \ // f32x4Larger
+	each(with, VECTOR+239, LANES, LANES, FLOAT_LANES_ONE(SQRTPD, CMPPD)) \ // f64x2Sqrt
+	each(with, VECTOR+241, LANES, LANES, FLOAT_LANES(SUBPD, CMPPD)) \ // f64x2Sub
+	each(with, VECTOR+243, LANES, LANES, FLOAT_LANES(DIVPD, CMPPD)) \ // f64x2Div
+	each(with, VECTOR+246, LANES, LANES, LANES_REVERSED(MINPD)) \ // f64x2Lesser
+	each(with, VECTOR+247, LANES, LANES, LANES_REVERSED(MAXPD)) \ // f64x2Larger
+	each(with, VECTOR+250, LANES, LANES, LANES_ONE(CVTPL2PS)) \ // f32x4OfI32S
+	each(with, VECTOR+254, LANES, LANES, LANES_ONE(CVTPL2PD)) \ // f64x2OfI32S
+	each(with, OF_VECTORS+0x1b, INTEGER, LANES, SELECT_VECTOR) \ // select
+	each(with, OF_VECTORS+0x23, NOTHING, LANES, GET_GLOBAL(MOVOU, X0)) \ // globalGet
+	each(with, OF_VECTORS+0x24, LANES, NOTHING, SET_GLOBAL(MOVOU, X0)) \ // globalSet
+	each(with, REVERSED+0x6b, INTEGER, INTEGER, SUBTRACT_FROM(NEGL, ADDL)) \ // i32Sub
+	each(with, REVERSED+0x7d, INTEGER, INTEGER, SUBTRACT_FROM(NEGQ, ADDQ)) \ // i64Sub
+	each(with, REVERSED+0x93, FLOAT, FLOAT, FLOAT_REVERSED(SUBSS, UCOMISS)) \ // f32Sub
+	each(with, REVERSED+0x95, FLOAT, FLOAT, FLOAT_REVERSED(DIVSS, UCOMISS)) \ // f32Div
+	each(with, REVERSED+0xa1, FLOAT, FLOAT, FLOAT_REVERSED(SUBSD, UCOMISD)) \ // f64Sub
+	each(with, REVERSED+0xa3, FLOAT, FLOAT, FLOAT_REVERSED(DIVSD, UCOMISD)) \ // f64Div
+	each(with, REVERSED+VECTOR+229, LANES, LANES, LANES_REVERSED(SUBPS); NO_NANS(CMPPS)) \ // f32x4Sub
+	each(with, REVERSED+VECTOR+241, LANES, LANES, LANES_REVERSED(SUBPD); NO_NANS(CMPPD)) // f64x2Sub
