@@ -299,6 +299,11 @@ func DecodeSnapshot(snapshot []byte) (*pb.Checkpoint, error) {
 // with REASON_UNAVAILABLE if that takes too long, or with REASON_OVERLOADED if too many
 // proofs wait. The caller bounds how many commands are under way.
 func (c *Core) Submit(command ledger.Verified, done func(ledger.Result)) {
+	c.SubmitInSteps(command, func() {}, done)
+}
+
+// SubmitInSteps is Submit. For an opening it also calls saved, which must not block, when the proof is on a majority and only the log is left.
+func (c *Core) SubmitInSteps(command ledger.Verified, saved func(), done func(ledger.Result)) {
 	if err := c.View().CheckFields(command.Command()); err != nil {
 		done(ledger.Result{Err: err})
 		return
@@ -310,11 +315,11 @@ func (c *Core) Submit(command ledger.Verified, done func(ledger.Result)) {
 	}
 	done = c.pulse.follow(done)
 	if command.Command().GetOpening() != nil {
-		c.openings.add(post{command, done})
+		c.openings.add(post{command, saved, done})
 		return
 	}
 	if command.Command().GetBallot() != nil && c.ballots.paced.Load() {
-		c.ballots.add(post{command, done})
+		c.ballots.add(post{command, saved, done})
 		return
 	}
 	c.outbox.add(command.Command(), done)

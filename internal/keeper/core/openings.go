@@ -60,7 +60,7 @@ func (c *Core) admitOpenings(room proofs.Room) {
 		}
 		left -= len(o.command.Proof())
 		all.underWay.Add(1)
-		c.saveOpening(o.command, func(result ledger.Result) {
+		c.saveOpening(o.command, o.saved, func(result ledger.Result) {
 			all.underWay.Add(-1)
 			o.done(result)
 		})
@@ -78,7 +78,7 @@ func (c *Core) overtaken(opening *pb.Command) (ledger.Result, bool) {
 
 // saveOpening proposes an opening only once its proof is durable on a majority, and another keeper has signed for it.
 // If the keepers change before it is logged, their handover may miss it, so it is saved again before it is acknowledged.
-func (c *Core) saveOpening(command ledger.Verified, done func(ledger.Result)) {
+func (c *Core) saveOpening(command ledger.Verified, saved func(), done func(ledger.Result)) {
 	logged := command.Command()
 	opening, generation := logged.GetOpening(), c.View().Roster().GetGeneration()
 	save := func(then func(*pb.Witness)) {
@@ -98,6 +98,7 @@ func (c *Core) saveOpening(command ledger.Verified, done func(ledger.Result)) {
 		save(func(*pb.Witness) { done(result) })
 	}
 	save(func(witness *pb.Witness) {
+		saved()
 		if result, overtaken := c.overtaken(logged); overtaken {
 			landed(result)
 			return

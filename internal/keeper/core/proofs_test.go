@@ -90,7 +90,8 @@ func TestAnOpeningThatIsLoggedAfterAChangeOfKeepersIsSavedAgain(t *testing.T) {
 			k.acknowledgeProofs()
 		}
 	}
-	k.Submit(opening, func(result ledger.Result) { results = append(results, result) })
+	saved := 0
+	k.SubmitInSteps(opening, func() { saved++ }, func(result ledger.Result) { results = append(results, result) })
 	exchange()
 
 	fewer := len(k.View().Roster().GetKeepers()) - 1
@@ -101,8 +102,8 @@ func TestAnOpeningThatIsLoggedAfterAChangeOfKeepersIsSavedAgain(t *testing.T) {
 		t.Fatalf("it was answered before the new keepers had its proof: %v", results)
 	}
 	exchange()
-	if len(results) != 1 || results[0].Err != nil {
-		t.Errorf("it was answered with %v", results)
+	if len(results) != 1 || results[0].Err != nil || saved != 1 {
+		t.Errorf("it was answered with %v, and said %d times to be saved", results, saved)
 	}
 }
 

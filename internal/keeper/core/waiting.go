@@ -6,9 +6,10 @@ import (
 	"kestrelgrid.example/assay/internal/ledger"
 )
 
-// post is a client's command, and what takes its result.
+// post is a client's command, with the other arguments of SubmitInSteps.
 type post struct {
 	command ledger.Verified
+	saved   func()
 	done    func(ledger.Result)
 }
 

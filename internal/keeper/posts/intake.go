@@ -26,7 +26,7 @@ import (
 // docs/limits.md states these values.
 const (
 	// windowBytes bounds the posts that this keeper has between their preview and being applied here.
-	// So posts enter the log no faster than they are applied, and the rest wait in the queue.
+	// So posts enter the log no faster than they are applied, and the rest wait in the queue. An opening's proof counts only until it is saved.
 	windowBytes = 16 << 20
 	// A key may have this many ballots, and this many other posts, on their way.
 	ballotsPerKey = 16
@@ -51,7 +51,7 @@ var (
 // Core is the part of a keeper's core that takes posts.
 type Core interface {
 	View() *ledger.View
-	Submit(command ledger.Verified, done func(ledger.Result))
+	SubmitInSteps(command ledger.Verified, saved func(), done func(ledger.Result))
 	Queued() (left func())
 	Refused()
 	InBucket(epoch uint64) bool
@@ -161,7 +161,8 @@ func (s *Intake) take(batch []*admit.Ticket[*post]) {
 		case !p.result.NeedsEntry():
 			finish(ticket)
 		default:
-			s.submit(p, verified[i], view, func() { finish(ticket) })
+			proofBytes := int64(len(verified[i].Proof()))
+			s.submit(p, verified[i], view, func() { s.queue.Lighten(ticket, proofBytes) }, func() { finish(ticket) })
 		}
 	}
 }
@@ -181,7 +182,7 @@ func (s *Intake) preview(p *post, view *ledger.View) {
 
 // submit proposes a post, and calls finish once it has its result. Its key's quota
 // stays taken until then, even if the client leaves.
-func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.View, finish func()) {
+func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.View, saved, finish func()) {
 	who, taken := s.underWay.take(p)
 	if !taken {
 		p.result = ledger.Result{Err: errKeyBusy}
@@ -211,7 +212,7 @@ func (s *Intake) submit(p *post, verified ledger.Verified, previewed *ledger.Vie
 		answerAll(ledger.Result{Err: err})
 		return
 	}
-	s.Core.Submit(verified, func(result ledger.Result) {
+	s.Core.SubmitInSteps(verified, saved, func(result ledger.Result) {
 		lastApplied.Store(s.Core.View().Index())
 		landed(result)
 		answerAll(result)

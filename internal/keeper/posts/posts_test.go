@@ -34,7 +34,7 @@ func (*instantCore) Queued() func() { return func() {} }
 
 func (c *instantCore) Refused() { c.refused++ }
 
-func (c *instantCore) Submit(command ledger.Verified, done func(ledger.Result)) {
+func (c *instantCore) SubmitInSteps(command ledger.Verified, _ func(), done func(ledger.Result)) {
 	c.submitted.Add(1)
 	done(c.Log(command.Command())[0])
 }
@@ -50,8 +50,8 @@ func TestACopyIsNotLoggedIfItsPostWasAppliedWhileItWasVerified(t *testing.T) {
 	first, second := s.newPost(before, command), s.newPost(before, command)
 	s.preview(first, before)
 	s.preview(second, before)
-	s.submit(first, verified, before, func() {})
-	s.submit(second, verified, before, func() {})
+	s.submit(first, verified, before, nil, func() {})
+	s.submit(second, verified, before, nil, func() {})
 	if core.submitted.Load() != 1 || !first.result.Changes || second.result.Changes {
 		t.Errorf("%d were submitted, with the results %+v and %+v", core.submitted.Load(), first.result, second.result)
 	}
@@ -60,7 +60,7 @@ func TestACopyIsNotLoggedIfItsPostWasAppliedWhileItWasVerified(t *testing.T) {
 // heldCore applies nothing, so all that is submitted stays under way.
 type heldCore struct{ instantCore }
 
-func (c *heldCore) Submit(ledger.Verified, func(ledger.Result)) { c.submitted.Add(1) }
+func (c *heldCore) SubmitInSteps(ledger.Verified, func(), func(ledger.Result)) { c.submitted.Add(1) }
 
 func TestAKeyMayHaveManySmallOrdersUnderWayButFewCopiesOrLargeOnes(t *testing.T) {
 	const posted = smallOrdersPerKey + 1
@@ -77,7 +77,7 @@ func TestAKeyMayHaveManySmallOrdersUnderWayButFewCopiesOrLargeOnes(t *testing.T)
 			order := core.Operator.Order(&pb.Order{Id: fmt.Sprint("credit-", i%c.ids), Epoch: 1, SeenIndex: view.Index(), Transfers: rows})
 			p := s.newPost(view, &pb.Command{Kind: &pb.Command_Order{Order: order}})
 			s.preview(p, view)
-			s.submit(p, ledger.Verified{}, view, func() {})
+			s.submit(p, ledger.Verified{}, view, nil, func() {})
 			if pb.ReasonOf(p.result.Err) == pb.Reason_REASON_OVERLOADED {
 				refused++
 			}

@@ -32,7 +32,7 @@ func sealedWith(t *testing.T, weights ...uint64) *slowCore {
 	return c
 }
 
-func (c *slowCore) Submit(command ledger.Verified, done func(ledger.Result)) {
+func (c *slowCore) SubmitInSteps(command ledger.Verified, _ func(), done func(ledger.Result)) {
 	c.commands, c.done = append(c.commands, command.Command()), append(c.done, done)
 	c.votes += len(command.Command().GetBallot().GetVotes()) / vote.Size
 }
@@ -46,7 +46,7 @@ func (c *slowCore) post(command *pb.Command) *post {
 		c.t.Fatal(err)
 	}
 	if p.result.NeedsEntry() {
-		c.intake.submit(p, verified, view, func() {})
+		c.intake.submit(p, verified, view, nil, func() {})
 	}
 	return p
 }

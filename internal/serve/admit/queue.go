@@ -31,6 +31,8 @@ const (
 	clearFlight = 32768
 	// gatherTime is how long items gather after a batch that was not full, while any is under way. A signature costs less than half in company.
 	gatherTime = 5 * time.Millisecond
+	// heldWindows bounds the whole cost of the items under way, with what Lighten has taken off.
+	heldWindows = 4
 )
 
 // Queue hands items to workers in batches, fairly, and only as fast as earlier ones finish.
@@ -43,10 +45,11 @@ type Queue[T any] struct {
 
 	mu sync.Mutex
 	// ready wakes a worker when there may be an item to take.
-	ready    sync.Cond
-	room     int64
-	underWay int
-	turn     int
+	ready sync.Cond
+	// room is what is left of the window, and heldRoom of heldWindows times that.
+	room, heldRoom int64
+	underWay       int
+	turn           int
 	// gathering is the length of a full batch while items gather, and otherwise 0.
 	gathering int
 	classes   [classes]struct {
@@ -59,16 +62,17 @@ type Queue[T any] struct {
 
 // Ticket is an item in a Queue.
 type Ticket[T any] struct {
-	Item  T
-	cost  int64
-	class Class
+	Item T
+	// Of its cost, the part lightened no longer counts against the window.
+	cost, lightened int64
+	class           Class
 	// place is the zero value once the item has left the line.
 	place place
 }
 
 // NewQueue returns an empty queue.
 func NewQueue[T any](window int64) *Queue[T] {
-	q := &Queue[T]{room: window}
+	q := &Queue[T]{room: window, heldRoom: heldWindows * window}
 	q.ready.L = &q.mu
 	return q
 }
@@ -142,6 +146,7 @@ func (q *Queue[T]) take(ctx context.Context, limit int) (batch []*Ticket[T]) {
 		ticket := q.classes[q.nextClass()].pop().(*Ticket[T])
 		q.left(ticket)
 		q.room -= ticket.cost
+		q.heldRoom -= ticket.cost
 		q.underWay++
 		batch = append(batch, ticket)
 	}
@@ -173,12 +178,22 @@ func (q *Queue[T]) nextClass() Class {
 	return class
 }
 
+// Lighten gives back a part of an item's room in the window, since that part is done and only takes memory. The item must be under way.
+func (q *Queue[T]) Lighten(ticket *Ticket[T], part int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	ticket.lightened += part
+	q.room += part
+	q.wake()
+}
+
 // Finish gives back the room of an item that was taken.
 func (q *Queue[T]) Finish(ticket *Ticket[T]) {
 	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.room += ticket.cost
+	q.room += ticket.cost - ticket.lightened
+	q.heldRoom += ticket.cost
 	q.underWay--
 	q.pace.finish(now)
 	q.wake()
@@ -210,7 +225,7 @@ func (q *Queue[T]) idle() bool {
 
 // open reports whether an item may be taken. The last one may overshoot the window, so none is too large to pass.
 func (q *Queue[T]) open() bool {
-	if q.room <= 0 || q.idle() {
+	if q.room <= 0 || q.heldRoom <= 0 || q.idle() {
 		return false
 	}
 	if q.underWay < firstFlight {

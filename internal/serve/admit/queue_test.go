@@ -100,6 +100,36 @@ func TestNoMoreThanTheWindowIsUnderWay(t *testing.T) {
 	}
 }
 
+func TestLightenedItemsMakeRoomUpToABound(t *testing.T) {
+	const window, cost = 1000, 100
+	q := NewQueue[string](window)
+	for range 1000 {
+		q.Push("", cost, Known, Source{})
+	}
+	for range 2 {
+		var underWay []*Ticket[string]
+		for q.open() {
+			taken := q.take(context.Background(), 1000)
+			if len(taken) > window/cost {
+				t.Fatalf("%d items were taken at once", len(taken))
+			}
+			for _, ticket := range taken {
+				q.Lighten(ticket, cost-1)
+			}
+			underWay = append(underWay, taken...)
+		}
+		if len(underWay) != heldWindows*window/cost {
+			t.Errorf("%d items are under way", len(underWay))
+		}
+		for _, ticket := range underWay {
+			q.Finish(ticket)
+		}
+		if q.room != window {
+			t.Errorf("the room is %d once all have finished", q.room)
+		}
+	}
+}
+
 func TestAsManyAreUnderWayAsFinishInASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rate = 2000
