@@ -94,6 +94,23 @@ func (r *Round) Position(slot uint16) int { return int(r.positions[slot]) }
 // listed. A first committee's list is All. A slot with none has no vote.
 func (r *Round) Checks(slot uint16, listed Samples) Samples { return r.windows[slot].Within(listed) }
 
+// Positions has a bit for each position of a committee of either size.
+type Positions [committee.SecondSlots / 64]uint64
+
+// Checking returns the positions whose windows hold any of some samples.
+func (r *Round) Checking(samples Samples) (positions Positions) {
+	var starts Samples
+	for back := range r.windows[0].Len() {
+		starts = starts.Union(samples.rotate(puzzle.Samples - back))
+	}
+	alike := uint(r.Size() / puzzle.Samples)
+	for start := range starts.Each() {
+		first := uint(start) * alike
+		positions[first/64] |= (1<<alike - 1) << (first % 64)
+	}
+	return positions
+}
+
 // CoveredBy is Covered for a committee's votes as the record keeps them.
 func (r *Round) CoveredBy(votes []byte, listed, spot Samples) Samples {
 	valid := make([]uint64, r.Size()/64)

@@ -112,6 +112,23 @@ func TestEachPositionHasOneSlotAndItsWindow(t *testing.T) {
 	})
 }
 
+func TestThePositionsThatCheckSomeSamples(t *testing.T) {
+	eachRound(t, func(t *testing.T, rng *rand.Rand, r *vote.Round) {
+		for sample := range puzzle.Samples {
+			samples := vote.Only(sample).Union(vote.Only(rng.IntN(puzzle.Samples)))
+			var want vote.Positions
+			for slot := range uint16(r.Size()) {
+				if position := r.Position(slot); !r.Checks(slot, samples).Empty() {
+					want[position/64] |= 1 << (position % 64)
+				}
+			}
+			if got := r.Checking(samples); got != want {
+				t.Fatalf("samples %x are checked by %x, not %x", samples.Append(nil), want, got)
+			}
+		}
+	})
+}
+
 func TestSomeEpochsHaveNoSecondRound(t *testing.T) {
 	without, inherited := sealedEpoch(1), sealedEpoch(1)
 	without.Params.EscalationSlots, inherited.InheritedVotes = 0, true

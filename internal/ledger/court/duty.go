@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/internal/support/parallel"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
@@ -20,20 +21,6 @@ const (
 	// honestyDue is for a false claim: no vote is owed, but a valid one may be an offence.
 	honestyDue
 )
-
-// dues returns what is due of each claim's committee, by round. It has nil for a round with no votes to look at.
-func (s *View) dues() (dues [2][]due) {
-	dues[0] = make([]due, len(s.claims))
-	if s.counts().GetCalled() > 0 {
-		dues[1] = make([]due, len(s.claims))
-	}
-	for i := range dues {
-		for claim := range dues[i] {
-			dues[i][claim] = s.dueOf(uint32(claim), uint32(i+1))
-		}
-	}
-	return dues
-}
 
 // dueOf returns what is due of a claim's committee. For a second one, the claim must be closed.
 func (s *View) dueOf(claim, round uint32) due {
@@ -52,27 +39,75 @@ func (s *View) dueOf(claim, round uint32) due {
 	return voteWelcome
 }
 
-// assessVotes counts a validator's slots of one round, and finds the lowest false claim that it backed.
-func (s *View) assessVotes(p *Conduct, round *vote.Round, places []committee.Place, dues []due) {
+// marks says what came of the duties of 64 positions. One with neither bit answers for nothing, and one with both voted valid over a wrong sample.
+type marks struct{ done, missed uint64 }
+
+// roundMarks has the marks of all committees of a round, in order of claim and position. A validator's slots
+// are on claims far apart, and each costs one look here, where the claim's own votes are three pointers away.
+type roundMarks struct {
+	round *vote.Round
+	words []marks
+}
+
+func (s *View) marksOf(round *vote.Round) roundMarks {
+	const claimsAWorker = 1024
+	each := round.Size() / 64
+	words := make([]marks, len(s.claims)*each)
+	parallel.Runs(len(s.claims), claimsAWorker, func(from, to int) {
+		for claim := from; claim < to; claim++ {
+			s.markDuties(words[claim*each:][:each], uint32(claim), round)
+		}
+	})
+	return roundMarks{round, words}
+}
+
+// markDuties fills in the marks of one committee.
+func (s *View) markDuties(words []marks, claim uint32, round *vote.Round) {
+	due := s.dueOf(claim, round.Number)
+	if due == nothingDue {
+		return
+	}
+	votes, listed := s.panel(claim, round.Number)
+	valid := votes.validWords(&everyPosition)
+	if due == honestyDue {
+		overWrong := round.Checking(listed.Within(vote.Only(int(s.status(claim).wrongSample))))
+		for i := range words {
+			words[i] = marks{overWrong[i] & valid[i], overWrong[i] & valid[i]}
+		}
+		return
+	}
+	asked, late := round.Checking(listed), s.paidLate(claim, round)
+	for i := range words {
+		words[i].done = asked[i] & (valid[i] | late[i])
+		if due == voteDue {
+			words[i].missed = asked[i] &^ words[i].done
+		}
+	}
+}
+
+// assessVotes counts some of a validator's slots, and finds the lowest false claim that it backed.
+func (s *View) assessVotes(c *Conduct, all roundMarks, places []committee.Place) {
+	var allDone, allMissed uint64
 	for _, place := range places {
-		if dues[place.Claim] == nothingDue {
+		at := uint(place.Claim)*uint(all.round.Size()) + uint(all.round.Position(place.Slot))
+		word := all.words[at/64]
+		done, missed := word.done>>(at%64)&1, word.missed>>(at%64)&1
+		if done&missed == 0 {
+			allDone, allMissed = allDone+done, allMissed+missed
 			continue
 		}
-		votes, listed := s.panel(place.Claim, round.Number)
-		checks, isValid := round.Checks(place.Slot, listed), votes.record(round.Position(place.Slot)) == protocol.SlotValid
-		switch {
-		case checks.Empty():
-		case dues[place.Claim] != honestyDue && (isValid || s.paidLate(round.Number, place)):
-			p.SlotsOwed++
-			p.SlotsDone++
-		case dues[place.Claim] == voteDue:
-			p.SlotsOwed++
-		case isValid && checks.Has(int(s.status(place.Claim).wrongSample)): // guard: backed-false-claim
-			if !s.burnsBonds(place.Claim) {
-				p.WrongVotes++
-			} else if !p.Backed || place.Claim < p.BackedClaim {
-				p.Backed, p.BackedClaim = true, place.Claim
-			}
-		}
+		s.noteWrongVote(c, place.Claim)
+	}
+	c.SlotsDone += allDone
+	c.SlotsOwed += allDone + allMissed
+}
+
+// noteWrongVote takes a valid vote over a false claim's wrong sample.
+func (s *View) noteWrongVote(c *Conduct, claim uint32) {
+	switch {
+	case !s.burnsBonds(claim):
+		c.WrongVotes++
+	case !c.Backed || claim < c.BackedClaim: // guard: backed-false-claim
+		c.Backed, c.BackedClaim = true, claim
 	}
 }

@@ -53,11 +53,13 @@ func (s *View) Judgement() Judgement {
 	for claim := range j.Ends {
 		j.Ends[claim] = s.endOf(uint32(claim))
 	}
-	dues := s.dues()
+	rounds := []roundMarks{s.marksOf(s.rounds[0])}
+	if s.counts().GetCalled() > 0 {
+		rounds = append(rounds, s.marksOf(s.rounds[1]))
+	}
 	parallel.Runs(len(j.Conduct), validatorsAWorker, func(from, to int) {
-		var places []committee.Place
 		for row := from; row < to; row++ {
-			j.Conduct[row] = s.conductOf(row, dues, &places)
+			j.Conduct[row] = s.conductOf(row, rounds)
 		}
 	})
 	return j
@@ -86,12 +88,11 @@ func (s *View) burnsBonds(claim uint32) bool {
 	return vote.Bonded(s.ClassOf(claim)).Has(int(s.status(claim).wrongSample))
 }
 
-// conductOf takes places as room to work in.
-func (s *View) conductOf(row int, dues [2][]due, places *[]committee.Place) (c Conduct) {
-	for i, round := range s.rounds {
-		if dues[i] != nil {
-			*places = round.Places(s.table.Seat(row), (*places)[:0])
-			s.assessVotes(&c, round, *places, dues[i])
+func (s *View) conductOf(row int, rounds []roundMarks) (c Conduct) {
+	var room [committee.Slots]committee.Place
+	for _, all := range rounds {
+		for places := range all.round.Holding(s.table.Seat(row)).Batches(&room) {
+			s.assessVotes(&c, all, places)
 		}
 	}
 	if s.Epoch.GetDutiesExcused() {

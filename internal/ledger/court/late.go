@@ -6,6 +6,7 @@ import (
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/vote"
 )
 
 // A late vote never counts, but a valid one shows that its check was made, and is paid. journal/late-votes.md has the reasons.
@@ -99,17 +100,18 @@ func (s *View) previewLate(b *Ballot) (votes int) {
 	return votes
 }
 
-// paidLate reports whether a slot has cast a late vote that is paid. Those that cost a claim its quorum are
-// not, unless a keeper held them. So leaving a claim undecided costs as much by lateness as by silence.
-func (s *View) paidLate(round uint32, p committee.Place) bool {
-	late := s.lateValid(p.Claim, round)
-	switch {
-	case !late.has(p.Slot):
-		return false
-	case round == protocol.SecondRound, s.late[p.Claim].held.has(p.Slot):
-		return true
+// paidLate returns the positions of a committee that have cast a late vote that is paid. Those that cost a claim its
+// quorum are not, unless a keeper held them. So leaving a claim undecided costs as much by lateness as by silence.
+func (s *View) paidLate(claim uint32, round *vote.Round) (paid vote.Positions) {
+	late := s.lateValid(claim, round.Number)
+	if round.Number == protocol.FirstRound && s.lostQuorumToLateness(claim) { // guard: decisive-lateness
+		late = s.late[claim].held[:]
 	}
-	return !s.lostQuorumToLateness(p.Claim) // guard: decisive-lateness
+	for slot := range late.each() {
+		position := round.Position(slot)
+		paid[position/64] |= 1 << (position % 64)
+	}
+	return paid
 }
 
 func (s *View) lostQuorumToLateness(claim uint32) bool {

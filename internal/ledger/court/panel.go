@@ -1,6 +1,7 @@
 package court
 
 import (
+	"iter"
 	"math"
 	"math/bits"
 	"sync/atomic"
@@ -44,6 +45,19 @@ func (s bitSet) len() (count int) {
 	return count
 }
 
+// each yields the numbers in the set.
+func (s bitSet) each() iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		for i := range s {
+			for word := s[i].Load(); word != 0; word &= word - 1 {
+				if !yield(uint16(64*i + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // flags has a bit for each claim or validator. Unlike their other arrays, it fits the nearest caches. Bits are only ever set.
 type flags []atomic.Uint64
 
@@ -70,6 +84,9 @@ type covering struct {
 	vote.Covering
 	spot vote.Samples
 }
+
+// everyPosition has no idle slot.
+var everyPosition = covering{Covering: vote.CoveringWith(0)}
 
 func (c *Court) coveringOf(claim uint32) *covering { return &c.covering[c.claims[claim].class] }
 
@@ -153,15 +170,15 @@ func (p panel) valid(among *vote.Covering) (valid positions) {
 
 // covered returns the listed samples that the valid votes at some positions cover.
 func (p panel) covered(by *covering, listed vote.Samples) vote.Samples {
-	if !p.marked() {
-		return vote.Samples{}
-	}
 	words := p.validWords(by)
 	return vote.Covered(words[:len(p.cast)], listed, by.spot)
 }
 
 // validWords returns the positions whose valid votes count towards a cover.
-func (p panel) validWords(by *covering) (words [len(secondBits{})]uint64) {
+func (p panel) validWords(by *covering) (words vote.Positions) {
+	if !p.marked() {
+		return words
+	}
 	for i := range p.cast {
 		words[i] = by.Word(i) & p.cast[i].Load() &^ p.invalid[i].Load()
 	}

@@ -22,6 +22,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	"kestrelgrid.example/assay/internal/support/headroom"
 	"kestrelgrid.example/assay/internal/support/parallel"
+	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -44,6 +45,9 @@ func BenchmarkBadDay(b *testing.B) {
 		writeBadDay(b, path, *badDayHosts)
 	}
 	for b.Loop() {
+		const garbage, bytesAClaim = 128 << 20, 3500
+		headroom.Reserve(garbage)
+		headroom.Prepare(garbage+bytesAClaim**badDayHosts, time.Now().Add(time.Minute))
 		day := replayBadDay(b, path)
 		for stage, spent := range day.spent {
 			b.ReportMetric(float64(spent.Microseconds())/float64(day.claims), stage+"-µs")
@@ -51,6 +55,15 @@ func BenchmarkBadDay(b *testing.B) {
 		b.ReportMetric(0, "ns/op")
 		b.Logf("%d second votes, digest %x", day.secondVotes, day.digest.Sum(nil))
 	}
+}
+
+// The digest is that of a91df75c, which counted and settled one vote at a time.
+func TestABadDayEndsAsItAlwaysHas(t *testing.T) {
+	testmode.Full(t)
+	ledgertest.Since(t, protocol.Version7)
+	path := t.TempDir() + "/log"
+	writeBadDay(t, path, 400)
+	equal(t, "the digest", fmt.Sprintf("%x", replayBadDay(t, path).digest.Sum(nil)), "6c64523166216055f78fc70522ae2f96ac0d419a7d0f002ccf8239a9fb00cc56")
 }
 
 // badDay is what a replay has found.
@@ -106,9 +119,6 @@ func replayBadDay(tb testing.TB, path string) *badDay {
 	l, err := ledger.New(network, genesis, ledgertest.Combine)
 	must(err)
 	day := &badDay{spent: map[string]time.Duration{}, digest: sha256.New(), claims: len(genesis.GetAccounts())}
-	const garbage, bytesAClaim = 128 << 20, 3500
-	headroom.Reserve(garbage)
-	headroom.Prepare(garbage+bytesAClaim*day.claims, time.Now().Add(time.Minute))
 	for {
 		entry := new(pb.Entry)
 		if err := options.UnmarshalFrom(in, entry); errors.Is(err, io.EOF) {
@@ -172,7 +182,7 @@ func writeBadDay(tb testing.TB, path string, hosts int) {
 	for i := range weights {
 		weights[i] = 1 + uint64(1000*math.Exp(1.5*random.NormFloat64()))
 	}
-	n := ledgertest.New(tb, ledgertest.Config{Weights: weights, Keepers: keepers})
+	n := ledgertest.New(tb, ledgertest.Config{Weights: weights, Keepers: keepers, Rules: protocol.Version7})
 	n.Stalled, n.Unsigned = true, true
 	write(n.Network)
 	write(n.Genesis)
