@@ -29,8 +29,9 @@ type randomCase struct {
 func randomCases() iter.Seq[randomCase] {
 	return func(yield func(randomCase) bool) {
 		for seed := *firstSeed; seed < *firstSeed+*randomCount; seed++ {
-			c := randomCase{name: fmt.Sprint("seed ", seed), binary: randomModule(seed), jobs: edgeJobs(chance{rand.New(rand.NewPCG(seed, 1))}, 3)}
-			if !yield(c) {
+			jobs := edgeJobs(chance{rand.New(rand.NewPCG(seed, 1))}, 3)
+			if !yield(randomCase{name: fmt.Sprint("seed ", seed), binary: randomModule(seed, false), jobs: jobs}) ||
+				!yield(randomCase{name: fmt.Sprint("shaped seed ", seed), binary: randomModule(seed, true), jobs: jobs}) {
 				return
 			}
 		}

@@ -78,7 +78,7 @@ func Load(ctx context.Context, binary []byte) (*Module, error) {
 		return nil, fmt.Errorf("prepare the module for the interpreter: %w", err)
 	}
 	m, metered := &Module{hash: sha256.Sum256(binary), mostSteps: parsed.MostSteps()}, parsed.Metered()
-	if compiler, err := newCompiler(ctx, metered, m.mostSteps); err == nil {
+	if compiler, err := newCompiler(ctx, parsed.Tuned(), m.mostSteps); err == nil {
 		m.engines = append(m.engines, engine{compilerName, compiler})
 	} else {
 		m.uncompiled = fmt.Errorf("the module cannot be compiled here: %w", err)

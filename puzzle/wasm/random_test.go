@@ -170,14 +170,17 @@ type randomPlan struct {
 	functions []signature
 	// mayTrap allows any address, divisor or float to be converted.
 	mayTrap bool
+	// shaped adds the shapes of code that are tuned.
+	shaped bool
 }
 
 // randomModule returns a valid module that ends soon. Its functions keep many values alive
 // over branches, loops and calls, since a compiler goes wrong when it is short of registers.
-func randomModule(seed uint64) []byte {
+func randomModule(seed uint64, shaped bool) []byte {
 	c := chance{rand.New(rand.NewPCG(seed, 0))}
 	all := []byte{tI32, tI64, tF32, tF64, tV128}
-	p := randomPlan{chance: c, types: pick(c, all[:2], all[:4], all, join(all, []byte{tV128, tV128, tV128})), mayTrap: c.oneIn(8)}
+	p := randomPlan{chance: c, types: pick(c, all[:2], all[:4], all, join(all, []byte{tV128, tV128, tV128})), mayTrap: c.oneIn(8), shaped: shaped}
+	p.mayTrap = p.mayTrap || shaped && c.oneIn(4)
 	p.functions = []signature{{[]byte{tI64, tI64, tI64, tI64, tI64, tI32}, tI32}}
 	for range c.IntN(4) {
 		p.functions = append(p.functions, signature{p.someTypes(pick(c, 0, 2, 5, 12, 24)), pick(c, p.types...)})

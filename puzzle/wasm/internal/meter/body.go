@@ -24,46 +24,62 @@ type body struct {
 	writer
 	fuel, stack uint32
 	firstAdded  uint32
+	data        []Segment
 	// afterLoop is set once a loop has begun, and inRun while the last instruction was not one of control.
 	afterLoop, inRun bool
 }
 
-func (m *Module) meteredBody(f *function) []byte {
-	b := body{fuel: m.fuelGlobal(), stack: m.stackGlobal(), firstAdded: f.variables}
-	b.uint(f.declared + uint32(len(addedLocals)))
+// newBody declares a function's locals, the added ones, and after those some more of type i32.
+func (m *Module) newBody(f *function, more uint32) body {
+	b := body{fuel: m.fuelGlobal(), stack: m.stackGlobal(), firstAdded: f.variables, data: m.data}
+	b.uint(f.declared + uint32(len(addedLocals)) + min(more, 1))
 	b.put(f.declarations...)
 	for _, valueType := range addedLocals {
 		b.put(1, valueType)
 	}
+	if more > 0 {
+		b.uint(more)
+		b.put(typeI32)
+	}
+	return b
+}
+
+func (m *Module) meteredBody(f *function) []byte {
+	b := m.newBody(f, 0)
 	b.pushFrame(f.frame())
 	b.charge(f.steps[0])
 	loops, types := f.steps[1:], m.followTypes(f)
 	for r := (reader{rest: f.code}); r.more(); {
 		i := r.instruction()
 		b.endRun(i)
-		switch {
-		case i.op == opLoop:
-			b.put(i.bytes...)
+		b.instruction(i, types)
+		if i.op == opLoop {
 			b.charge(loops[0])
 			loops = loops[1:]
-		case i.op == opCall:
-			b.publishStack()
-			b.op(opCall, movedUp(i.operand))
-		case i.op == opCallIndirect:
-			b.publishStack()
-			b.put(i.bytes...)
-		case i.writesInBulk():
-			b.dropIfActive(i, m.data)
-			b.chargeForLength()
-			b.put(i.bytes...)
-		case i.op == opSelect, i.op == opSelectTyped:
-			b.choose(types.selected(), i.bytes)
-		default:
-			b.compute(i)
 		}
 		types.pass(i)
 	}
 	return b.writer
+}
+
+// instruction writes one of the function's own instructions, but does not charge for a loop.
+func (b *body) instruction(i instruction, types *operandTypes) {
+	switch {
+	case i.op == opCall:
+		b.publishStack()
+		b.op(opCall, movedUp(i.operand))
+	case i.op == opCallIndirect:
+		b.publishStack()
+		b.put(i.bytes...)
+	case i.writesInBulk():
+		b.dropIfActive(i, b.data)
+		b.chargeForLength()
+		b.put(i.bytes...)
+	case i.op == opSelect, i.op == opSelectTyped:
+		b.choose(types.selected(), i.bytes)
+	default:
+		b.compute(i)
+	}
 }
 
 // local writes an instruction on one of the added locals.
@@ -77,7 +93,7 @@ func (b *body) pushFrame(size uint32) {
 	b.put(opI32Add)
 	b.local(opLocalTee, localStack)
 	b.constant(opI32Const, MaxStack)
-	b.put(opI32GtU, opIf, typeNone)
+	b.put(opI32LeU, opIf, typeNone, opElse)
 	b.publishStack()
 	b.put(opUnreachable, opEnd)
 }
@@ -107,12 +123,18 @@ func (b *body) chargeForLength() {
 // spend takes the fuel and a number of steps from the operand stack, stores
 // their difference, and asks for more fuel if that is below zero.
 func (b *body) spend() {
+	b.spendOrElse()
+	b.op(opGlobalSet, b.fuel)
+	b.put(opEnd)
+}
+
+// spendOrElse is [body.spend] up to where the new fuel is on the operand stack, in the second arm of an if.
+// After an if, wazero has the registers as the first arm leaves them, so that one must not be the call.
+func (b *body) spendOrElse() {
 	b.put(opI64Sub)
 	b.op(opGlobalSet, b.fuel)
 	b.op(opGlobalGet, b.fuel)
-	b.put(opI64Const, 0, opI64LtS, opIf, typeNone)
+	b.put(opI64Const, 0, opI64GeS, opIf, typeNone, opElse)
 	b.op(opGlobalGet, b.fuel)
 	b.op(opCall, refuelFunction)
-	b.op(opGlobalSet, b.fuel)
-	b.put(opEnd)
 }

@@ -30,13 +30,24 @@ func (m *Module) readCode(r *reader) {
 		}
 		r.limit(f.instructions, "instructions in one function", maxFunctionInstructions)
 		instructions += f.instructions
-		complexity += uint64(f.instructions+variableSize*(f.variables+m.globals)) * uint64(f.branches+1)
+		complexity += m.complexityOf(f)
 	}
 	r.limit(instructions, "instructions", maxInstructions)
 	if complexity > maxComplexity {
 		r.failf("it would take too long to compile, with a complexity of %d against a limit of %d: split its largest functions, or inline less",
 			complexity, maxComplexity)
 	}
+}
+
+// written returns a function of a rewritten module, or one that is too large if it passes a limit.
+func written(t Type, code []byte) *function {
+	f, r := &function{Type: t}, reader{rest: code}
+	f.readLocals(&r)
+	f.countSteps(&r)
+	if r.finish() != nil {
+		return &function{instructions: maxInstructions}
+	}
+	return f
 }
 
 func (f *function) readLocals(r *reader) {

@@ -30,6 +30,7 @@ const (
 	opGlobalGet    = 0x23
 	opGlobalSet    = 0x24
 	opAccessFirst  = 0x28
+	opI32Load8U    = 0x2d
 	opAccessLast   = 0x3e
 	opMemorySize   = 0x3f
 	opMemoryGrow   = 0x40
@@ -38,12 +39,18 @@ const (
 	opF32Const     = 0x43
 	opF64Const     = 0x44
 	opNumericFirst = 0x45
-	opI32GtU       = 0x4b
-	opI64LtS       = 0x53
+	opI32Eq        = 0x46
+	opI32LeU       = 0x4d
+	opI64Eq        = 0x51
+	opI64GeS       = 0x59
 	opF32Eq        = 0x5b
 	opF64Eq        = 0x61
 	opI32Add       = 0x6a
+	opI32Sub       = 0x6b
+	opI32Mul       = 0x6c
+	opI32Shl       = 0x74
 	opI32ShrU      = 0x76
+	opI64Add       = 0x7c
 	opI64Sub       = 0x7d
 	opI64ExtendU   = 0xad
 	opNumericLast  = 0xc4
@@ -66,6 +73,7 @@ const (
 	vectorConst           = 12
 	vectorShuffle         = 13
 	vectorLaneFirst       = 21
+	vectorExtractI64      = 29
 	vectorLaneLast        = 34
 	vectorF32Eq           = 65
 	vectorF64Eq           = 71
@@ -112,7 +120,9 @@ func (i instruction) branches() uint32 {
 	return 0
 }
 
-func within[T byte | uint32](value, first, last T) bool { return first <= value && value <= last }
+func within[T byte | uint32 | Opcode](value, first, last T) bool {
+	return first <= value && value <= last
+}
 
 // instruction reads one instruction, and refuses any that a benchmark may not use.
 func (r *reader) instruction() instruction {

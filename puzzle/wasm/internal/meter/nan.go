@@ -5,6 +5,7 @@ import "slices"
 // floatShape is a type of floating-point result, and the code that replaces its NaNs.
 type floatShape struct {
 	local uint32
+	view  view
 	// nan pushes the canonical NaN, and equal compares two values of the shape.
 	nan, equal []byte
 }
@@ -13,10 +14,10 @@ var (
 	nan32 = []byte{0, 0, 0xc0, 0x7f}
 	nan64 = []byte{0, 0, 0, 0, 0, 0, 0xf8, 0x7f}
 
-	shapeF32   = floatShape{localF32, append([]byte{opF32Const}, nan32...), []byte{opF32Eq}}
-	shapeF64   = floatShape{localF64, append([]byte{opF64Const}, nan64...), []byte{opF64Eq}}
-	shapeF32x4 = floatShape{localVector, vectorOf(nan32), []byte{opVector, vectorF32Eq}}
-	shapeF64x2 = floatShape{localVector, vectorOf(nan64), []byte{opVector, vectorF64Eq}}
+	shapeF32   = floatShape{localF32, as32, append([]byte{opF32Const}, nan32...), []byte{opF32Eq}}
+	shapeF64   = floatShape{localF64, as64, append([]byte{opF64Const}, nan64...), []byte{opF64Eq}}
+	shapeF32x4 = floatShape{localVector, as32, vectorOf(nan32), []byte{opVector, vectorF32Eq}}
+	shapeF64x2 = floatShape{localVector, as64, vectorOf(nan64), []byte{opVector, vectorF64Eq}}
 )
 
 func vectorOf(lane []byte) []byte {

@@ -11,7 +11,10 @@ func (m *Module) stackGlobal() uint32 { return m.globals + 1 }
 
 // Metered returns the rewritten module. [Module.Plain] must be valid: code that
 // names a local, global or function that does not exist would reach the added ones.
-func (m *Module) Metered() []byte {
+func (m *Module) Metered() []byte { return m.rewritten(m.meteredBody) }
+
+// rewritten returns the module with the meter's import, globals and exports, and other code for each function.
+func (m *Module) rewritten(bodyOf func(*function) []byte) []byte {
 	const mutable = 1
 	sections := m.sections
 	sections[sectionType] = extend(sections[sectionType], []byte{typeFunc, 1, typeI64, 1, typeI64})
@@ -23,7 +26,7 @@ func (m *Module) Metered() []byte {
 	sections[sectionExport] = m.exportSection()
 	sections[sectionStart] = nil
 	sections[sectionElement] = m.elementSection()
-	sections[sectionCode] = m.codeSection()
+	sections[sectionCode] = m.codeSection(bodyOf)
 	return assemble(sections)
 }
 
@@ -85,10 +88,10 @@ func (m *Module) elementSection() (w writer) {
 	return w
 }
 
-func (m *Module) codeSection() (w writer) {
+func (m *Module) codeSection(bodyOf func(*function) []byte) (w writer) {
 	w.uint(uint32(len(m.functions)))
 	for i := range m.functions {
-		w.sized(m.meteredBody(&m.functions[i]))
+		w.sized(bodyOf(&m.functions[i]))
 	}
 	return w
 }

@@ -16,15 +16,27 @@ type operandTypes struct {
 type openBlock struct {
 	depth  int
 	result byte
+	isLoop bool
 }
 
 func (m *Module) followTypes(f *function) *operandTypes {
-	t := &operandTypes{module: m, variables: []byte(f.Params), blocks: []openBlock{{result: typeNone}}}
+	t := &operandTypes{module: m, variables: []byte(f.Params), blocks: []openBlock{{result: f.result()}}}
 	for r := (reader{rest: f.declarations}); r.more(); {
 		count := r.uint()
 		t.variables = append(t.variables, slices.Repeat([]byte{r.byte()}, int(count))...)
 	}
 	return t
+}
+
+func (t Type) result() byte { return append([]byte(t.Results), typeNone)[0] }
+
+// label returns the block that a branch names.
+func (t *operandTypes) label(outward uint32) openBlock { return t.blocks[len(t.blocks)-1-int(outward)] }
+
+// carries reports whether a branch takes a value with it.
+func (t *operandTypes) carries(outward uint32) bool {
+	target := t.label(outward)
+	return !target.isLoop && target.result != typeNone
 }
 
 // below returns the type of an operand, counted from the top.
@@ -45,7 +57,7 @@ func (t *operandTypes) pass(i instruction) {
 	t.stack = t.stack[:max(len(t.stack)-takes, innermost.depth)]
 	switch i.op {
 	case opBlock, opLoop, opIf:
-		t.blocks = append(t.blocks, openBlock{len(t.stack), i.bytes[1]})
+		t.blocks = append(t.blocks, openBlock{len(t.stack), i.bytes[1], i.op == opLoop})
 	case opEnd:
 		t.stack, t.blocks, result = t.stack[:innermost.depth], t.blocks[:len(t.blocks)-1], innermost.result
 	case opElse, opUnreachable, opBr, opBrTable, opReturn:
@@ -59,7 +71,7 @@ func (t *operandTypes) pass(i instruction) {
 // effect returns how many operands an instruction takes, and the type of its result.
 func (t *operandTypes) effect(i instruction) (takes int, result byte) {
 	ofCall := func(callee Type, more int) (int, byte) {
-		return len(callee.Params) + more, append([]byte(callee.Results), typeNone)[0]
+		return len(callee.Params) + more, callee.result()
 	}
 	switch i.op {
 	case opLocalGet:

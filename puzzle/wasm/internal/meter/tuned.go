@@ -1,0 +1,95 @@
+package meter
+
+// Tuned returns a module that does exactly what [Module.Metered] does, in the shapes that wazero compiles well.
+// Only which of two traps ends a unit may differ. journal/tuned-code.md says what each shape gains.
+//
+// Some shapes add branches, and so work for the compiler. A function gets those only if
+// the module, counted with them, is still within the limits on what a new one may take to compile.
+func (m *Module) Tuned() []byte {
+	total := m.effort()
+	return m.rewritten(func(f *function) []byte {
+		p := m.plan(f)
+		code := m.tunedBody(f, p, true)
+		own := m.effortOf(written(f.Type, code))
+		if with := total.replacing(m.effortOf(f), own); own.fitsAFunction() && with.fitsAModule() {
+			total = with
+			return code
+		}
+		return m.tunedBody(f, p, false)
+	})
+}
+
+// plan is what is known about a function before it is written.
+type plan struct {
+	nodes   []node
+	views   []view
+	members map[int]member
+	// clusterLocals is how many locals the members need.
+	clusterLocals uint32
+}
+
+func (m *Module) plan(f *function) *plan {
+	p := &plan{nodes: m.flow(f)}
+	p.views = viewsOf(p.nodes, f.variables)
+	p.members, p.clusterLocals = clustersOf(p.nodes)
+	return p
+}
+
+// tunedBody writes the tuned code of one function.
+type tunedBody struct {
+	body
+	*plan
+	types       *operandTypes
+	addBranches bool
+	// tested is the length that the code had after the last comparison of integers, or i32.eqz.
+	tested int
+}
+
+func (m *Module) tunedBody(f *function, p *plan, addBranches bool) []byte {
+	b := tunedBody{body: m.newBody(f, p.clusterLocals), plan: p, types: m.followTypes(f), addBranches: addBranches}
+	b.pushFrame(f.frame())
+	b.charge(f.steps[0])
+	loops := f.steps[1:]
+	for at, n := range p.nodes {
+		b.endRun(n.instruction)
+		if n.op == opLoop {
+			b.loop(at, loops[0])
+			loops = loops[1:]
+		} else {
+			b.node(at, n)
+		}
+		b.types.pass(n.instruction)
+	}
+	return b.writer
+}
+
+func (b *tunedBody) node(at int, n node) {
+	shape := floatShapeOf(n.instruction)
+	switch member, isMember := b.members[at]; {
+	case isMember:
+		b.clustered(at, n, member)
+	case shape != nil && b.views[at]&^shape.view == 0:
+		b.put(n.bytes...)
+	case shape != nil && shape.local != localVector && b.addBranches:
+		b.put(n.bytes...)
+		b.fixRareNaN(shape)
+	case n.op == opBrIf && b.addBranches && !b.types.carries(n.operand):
+		b.branchIf(n.operand)
+	case n.op == opI32Eqz, opposites[n.op] != 0:
+		b.compare(n)
+	default:
+		b.instruction(n.instruction, b.types)
+	}
+}
+
+// fixRareNaN is [body.fixNaN] by a branch, so that what uses the value need not wait for the test.
+func (b *tunedBody) fixRareNaN(shape *floatShape) {
+	b.local(opLocalTee, shape.local)
+	b.local(opLocalGet, shape.local)
+	b.put(shape.equal...)
+	b.put(opIf, addedLocals[shape.local])
+	b.local(opLocalGet, shape.local)
+	b.put(opElse)
+	b.put(shape.nan...)
+	b.put(opEnd)
+}
