@@ -20,7 +20,7 @@ const (
 // world runs keepers' planners on a real ledger in virtual time, which starts at the seed and moves by milliseconds.
 type world struct {
 	*ledgertest.Net
-	t       *testing.T
+	t       testing.TB
 	now     time.Duration
 	seedAt  int64
 	keepers []*keeper
@@ -72,7 +72,7 @@ func newWorld(t *testing.T, keepers int, weights []uint64, fakes int) *world {
 	return worldAfterSeal(t, n)
 }
 
-func worldAfterSeal(t *testing.T, n *ledgertest.Net) *world {
+func worldAfterSeal(t testing.TB, n *ledgertest.Net) *world {
 	n.Seal()
 	w := &world{Net: n, t: t, seedAt: n.Now, sampleTime: 10 * time.Microsecond, logDelay: 5 * ms, events: map[time.Duration][]func(){}}
 	for _, listed := range n.Open().Roster().GetKeepers() {
