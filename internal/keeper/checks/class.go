@@ -168,6 +168,7 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew, hasRoom b
 	e := p.epoch
 	e.countWorkers(now.Checkers)
 	p.listen(view, now)
+	e.followTurnout(view, now)
 	e.lookAtLandings(now.Now)
 	if !hasRoom {
 		return nil, p.surveyMeanwhile(view, now)
@@ -221,6 +222,9 @@ func (e *epoch) untilSurvey(now time.Duration) time.Duration {
 		return 0
 	}
 	gap := min(max(Slack(s.movedAt-e.seedSeen), claims*leastGapAClaim), claims*mostGapAClaim)
+	if s.pressing {
+		return s.movedAt + leastSurveyGap + claims*leastGapAClaim - now
+	}
 	backlog := time.Duration(len(e.queue)-s.unhurried) * e.usualSampleTime() / time.Duration(e.workers)
 	return s.movedAt + leastSurveyGap + max(gap, min(backlog/backlogParts, longestBacklogGap)) - now
 }

@@ -54,6 +54,8 @@ type survey struct {
 	movedAt time.Duration
 	// found has the tasks by kind and by their due, each list in order of claim.
 	found [takenOverLater + 1][puzzle.Samples + 1][]task
+	// pressing is set if the next may lead to a call, so that no backlog puts it off.
+	pressing bool
 	// hasEnded is set once one has. queued is its whole queue, of which the last unhurried are left to others for now.
 	hasEnded  bool
 	queued    []task
@@ -72,7 +74,7 @@ func (s *survey) isMoving(now time.Duration) bool {
 func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 	e, s := p.epoch, &p.epoch.survey
 	if s.looked == 0 {
-		s.idleAt, s.unprepared = view.Index(), 0
+		s.idleAt, s.unprepared, s.pressing = view.Index(), 0, false
 		e.calls.gaps, e.calls.voting = e.calls.gaps[:0], e.calls.voting[:0]
 	}
 	s.effort, s.movedAt = 0, now.Now
@@ -102,7 +104,6 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 	}
 	e.endSurvey(view)
 	p.callSecondCommittees(view, now)
-	e.followTurnout(now)
 }
 
 func (e *epoch) endSurvey(view *ledger.View) {

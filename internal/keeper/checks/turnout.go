@@ -18,36 +18,64 @@ const (
 	reachParts = 128
 )
 
-// turnout follows the votes of a class's first committees.
+// turnout follows the votes of a class's first committees. It is counted apart from surveys, which a backlog puts off.
 type turnout struct {
-	// marks has the votes after each of the latest surveys, oldest first.
+	// marks has the latest counts, oldest first.
 	marks []turnoutMark
 	// ebbing is set while the missing votes, at the pace of the last ones, would take longer than the round has so far.
 	// A second round takes about as long.
 	ebbing bool
 }
 
+// turnoutMark counts the votes on opened claims. slotsVoted is the record's number for all classes, which shows if there are any new.
 type turnoutMark struct {
-	at    time.Duration
-	votes int
+	at         time.Duration
+	votes      int
+	slotsVoted uint64
 }
 
-// followTurnout takes in a survey that has just ended.
-func (e *epoch) followTurnout(now Moment) {
+// followTurnout counts the votes if that is due, or a survey is about to go by their ebb. Once they ebb, a survey is pressing.
+func (e *epoch) followTurnout(view *ledger.View, now Moment) {
 	t, round := &e.turnout, now.Now-e.seedSeen
 	if now.Behind {
 		t.marks, t.ebbing = nil, false
 		return
 	}
-	t.marks = append(t.marks, turnoutMark{now.Now, e.votes})
+	var mark turnoutMark
+	if len(t.marks) > 0 {
+		mark = t.marks[len(t.marks)-1]
+	}
+	isStale := mark.slotsVoted != e.counted.GetSlotsVoted()
+	isNeeded := isStale && t.ebbing && e.survey.looked == 0 && e.untilSurvey(now.Now) <= 0
+	if !isNeeded && now.Now-mark.at < leastSurveyGap+max(Slack(round), time.Duration(e.part.Claims)*leastGapAClaim) {
+		return
+	}
+	if isStale {
+		mark = e.countTurnout(view)
+	}
+	mark.at = now.Now
+	t.marks = append(t.marks, mark)
 	isRecent := func(m turnoutMark) bool { return now.Now-m.at < max(round/riseParts, leastQuiet) }
 	old := slices.IndexFunc(t.marks, isRecent)
 	if old == 0 {
 		return
 	}
 	t.marks = t.marks[old-1:]
-	pace := float64(e.votes-t.marks[0].votes) / float64(now.Now-t.marks[0].at)
-	t.ebbing = pace*float64(round) < float64(int(e.part.Claims)*committee.Slots-e.votes)
+	pace, was := float64(mark.votes-t.marks[0].votes)/float64(now.Now-t.marks[0].at), t.ebbing
+	t.ebbing = mark.votes > 0 && pace*float64(round) < float64(int(e.part.Claims)*committee.Slots-mark.votes)
+	if t.ebbing && !was {
+		e.survey.pressing = true
+	}
+}
+
+func (e *epoch) countTurnout(view *ledger.View) turnoutMark {
+	mark := turnoutMark{slotsVoted: e.counted.GetSlotsVoted()}
+	for i := range e.part.Claims {
+		if glance := view.Glance(e.part.FirstClaim + i); glance.Opened {
+			mark.votes += int(glance.Votes)
+		}
+	}
+	return mark
 }
 
 // awaitsNoVotes reports whether a claim's votes have stopped, or come too slowly to put a call off.
