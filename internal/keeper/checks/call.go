@@ -1,7 +1,6 @@
 package checks
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,8 +19,6 @@ const (
 	secondCheckers = committee.SecondSlots * vote.SecondWindow / puzzle.Samples
 	// The first call waits no longer once the claims that still get votes are one for every stragglerShare that do not.
 	stragglerShare = 10
-	// Keepers call every claim if committees are this many times as fast. That costs at most half as long again as the best split.
-	muchFaster = 2
 )
 
 // timedJobs sums the jobs that a keeper has run in an epoch.
@@ -47,15 +44,18 @@ func (t *timedJobs) usualSampleTime() time.Duration {
 
 func (e *epoch) usualSampleTime() time.Duration { return min(e.sampleTime, e.timed.usualSampleTime()) }
 
+// timeFor returns how long the keeper's workers take for so many samples.
+func (e *epoch) timeFor(samples int) time.Duration {
+	return time.Duration(samples) * e.usualSampleTime() / time.Duration(e.workers)
+}
+
 // gap is what this keeper would have to run of a claim whose votes have stopped, unless its second committee is called.
 type gap struct {
 	claim uint32
-	// listed counts the samples that a call would list, and own those of them that are this keeper's to compute.
-	listed, own uint8
+	// own counts the samples that a call would list and that are this keeper's to compute.
+	own uint8
 	// invalid counts such votes of the claim's first committee.
 	invalid uint8
-	// queued is set if the samples are in the queue. Otherwise they wait for the claim's spot samples.
-	queued bool
 }
 
 // calls is what a planner knows of its class's calls.
@@ -83,7 +83,7 @@ func (p *classPlanner) noteGap(view *ledger.View, now Moment, index uint32, cove
 	share, _ := p.share(view, now.Live, index, cover, listed, 0)
 	own := share.Within(cover.Wanted).Without(c.running).Without(c.ahead.computed())
 	if !own.Empty() {
-		p.epoch.calls.gaps = append(p.epoch.calls.gaps, gap{index, uint8(listed.Len()), uint8(own.Len()), uint8(cover.Invalid), queued})
+		p.epoch.calls.gaps = append(p.epoch.calls.gaps, gap{index, uint8(own.Len()), uint8(cover.Invalid)})
 	}
 }
 
@@ -95,7 +95,7 @@ func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 		return
 	}
 	firstRound := e.lastVotes / time.Duration(e.voted)
-	claims, all := e.worthCalling(view.Summary().GetCounts(), firstRound, max(len(now.Live), 1))
+	claims := e.worthCalling(view.Summary().GetCounts(), firstRound)
 	if len(claims) == 0 {
 		calls.gatheringSince = now.Now
 		return
@@ -104,7 +104,7 @@ func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 	if !votesAreIn && now.Now-calls.gatheringSince < firstRound/2 {
 		return
 	}
-	if all && votesAreIn {
+	if votesAreIn {
 		claims = append(claims, p.stragglers(view)...)
 	}
 	// A call that no other keeper has matched changes nothing the second time.
@@ -129,55 +129,24 @@ func (p *classPlanner) stragglers(view *ledger.View) []uint32 {
 	})
 }
 
-// worthCalling returns the costliest claims, so many that their second committees and the keeper finish together. If committees
-// are much faster, it returns all: the first round's time includes every queue, and what is left by mistake takes the keeper long. A sample
-// costs validators 64 times what it costs a keeper, so it returns none unless they spare the keeper as long as the first round took.
-func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration, liveKeepers int) (claims []uint32, all bool) {
+// worthCalling returns all the claims that a second committee could cover, or none. Validators begin with the lowest claim and keepers with the
+// highest, so they share the work by their true speeds. A sample costs validators 64 times what it costs a keeper, so the call must spare the keeper
+// as long as the first round took.
+func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration) (claims []uint32) {
 	spare := e.spareVotes(counts)
 	if spare < 0 || float64(e.usualInvalid()) > spare {
-		return nil, false
+		return nil
 	}
-	// These are the times that one sample adds. A call lists about as many samples of every other keeper as of this one.
-	keeperCost := float64(e.usualSampleTime()) / float64(e.workers)
-	committeeCost := float64(firstRound) * secondCheckers * float64(liveKeepers) / (float64(e.voted) * committee.Slots * vote.Window)
-	// A few late votes make every claim's last one late, so this goes by the mean vote.
-	all = muchFaster*committeeCost*e.voteTimes/float64(e.votes)/float64(firstRound) < keeperCost
-	ownSamples, calledSamples := e.samplesLeft()
-	keeperTime, committeeTime := keeperCost*float64(ownSamples), float64(callDelay)+committeeCost*float64(calledSamples)
-	slices.SortFunc(e.calls.gaps, func(a, b gap) int { return cmp.Or(cmp.Compare(b.listed, a.listed), cmp.Compare(b.claim, a.claim)) })
-	spared := 0.0
+	spared := 0
 	for _, g := range e.calls.gaps {
-		if float64(g.invalid) > spare {
-			continue
-		}
-		keeperTime, committeeTime = keeperTime-keeperCost*float64(g.own), committeeTime+committeeCost*float64(g.own)
-		if committeeTime > keeperTime && !all {
-			break
-		}
-		claims, spared = append(claims, g.claim), spared+keeperCost*float64(g.own)
-	}
-	if spared < float64(firstRound) {
-		return nil, false
-	}
-	return claims, all
-}
-
-// samplesLeft counts the samples that this keeper has to run, and those that it expects second committees to cover.
-func (e *epoch) samplesLeft() (own, ofCommittees int) {
-	for _, t := range e.queue {
-		switch t.kind {
-		case knownHost, newcomer:
-			own += t.samples.Without(e.claims[t.claim].ahead.computed()).Len()
-		case called:
-			ofCommittees += t.samples.Len()
+		if float64(g.invalid) <= spare {
+			claims, spared = append(claims, g.claim), spared+int(g.own)
 		}
 	}
-	for _, g := range e.calls.gaps {
-		if !g.queued {
-			own += int(g.own)
-		}
+	if e.timeFor(spared) < max(firstRound, callDelay) {
+		return nil
 	}
-	return own, ofCommittees
+	return claims
 }
 
 // spareVotes returns how many of a committee's 128 slots have voted beyond the share that a second committee needs to cover
@@ -192,13 +161,16 @@ func (e *epoch) spareVotes(counts *pb.Counts) float64 {
 // usualInvalid returns the median number of invalid votes on the claims that could be called. Such votes cover no more than silence
 // does. One claim's number is a poor guide to its second committee, and a few false claims would mislead a mean.
 func (e *epoch) usualInvalid() uint8 {
-	var invalid []uint8
+	var claims [committee.Slots + 1]int
 	for _, g := range e.calls.gaps {
-		invalid = append(invalid, g.invalid)
+		claims[g.invalid]++
 	}
-	if len(invalid) == 0 {
-		return 0
+	below := 0
+	for invalid, count := range claims {
+		below += count
+		if 2*below > len(e.calls.gaps) {
+			return uint8(invalid)
+		}
 	}
-	slices.Sort(invalid)
-	return invalid[len(invalid)/2]
+	return 0
 }

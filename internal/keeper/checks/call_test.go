@@ -250,13 +250,13 @@ func TestFreeKeepersTakeOverWhileSecondVotesPourIn(t *testing.T) {
 
 func TestOneCallHasAllClaimsOfTheLargestEpoch(t *testing.T) {
 	const claims = protocol.MaxClaims
-	e := &epoch{workers: 8, sampleTime: ms, voted: claims, votes: 96 * claims, voteTimes: 96 * claims * float64(10*time.Second)}
+	e := &epoch{workers: 8, sampleTime: ms, voted: claims, votes: 96 * claims}
 	e.timed.add(ms, 1)
 	e.timed.add(ms, 1)
 	for claim := range uint32(claims) {
-		e.calls.gaps = append(e.calls.gaps, gap{claim: claim, listed: 100, own: 25})
+		e.calls.gaps = append(e.calls.gaps, gap{claim: claim, own: 25})
 	}
-	called, _ := e.worthCalling(new(pb.Counts), 20*time.Second, 4)
+	called := e.worthCalling(new(pb.Counts), 20*time.Second)
 	if len(called) != claims {
 		t.Fatalf("it calls %d of %d claims", len(called), claims)
 	}

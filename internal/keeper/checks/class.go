@@ -95,8 +95,6 @@ type epoch struct {
 	// voted counts the claims that have had a vote, and votes their votes. lastVotes sums the times from the seed to the latest of each.
 	voted, votes int
 	lastVotes    time.Duration
-	// voteTimes sums the nanoseconds from the seed to every vote.
-	voteTimes float64
 	// allowance is how many samples keepers may still run early for each open claim.
 	allowance int
 	rulings   landings
@@ -225,7 +223,7 @@ func (e *epoch) untilSurvey(now time.Duration) time.Duration {
 	if s.pressing {
 		return s.movedAt + leastSurveyGap + claims*leastGapAClaim - now
 	}
-	backlog := time.Duration(len(e.queue)-s.unhurried) * e.usualSampleTime() / time.Duration(e.workers)
+	backlog := e.timeFor(len(e.queue) - s.unhurried)
 	return s.movedAt + leastSurveyGap + max(gap, min(backlog/backlogParts, longestBacklogGap)) - now
 }
 

@@ -52,7 +52,6 @@ func (e *epoch) noteVotes(w *waiting, votes uint8, now time.Duration) {
 		e.voted++
 	}
 	e.votes += int(votes - w.votes)
-	e.voteTimes += float64(votes-w.votes) * float64(now-e.seedSeen)
 	e.lastVotes += now - e.seedSeen - w.lastVote
 	w.votes, w.lastVote, w.silentSince = votes, now-e.seedSeen, e.listened
 }

@@ -28,7 +28,7 @@ const (
 type task struct {
 	claim uint32
 	kind  uint8
-	// due counts the samples that the claim needs of all keepers together.
+	// due counts the samples that the claim needs of all keepers together. It is 0 for called ones, which go in order of claim alone.
 	due     uint8
 	samples vote.Samples
 	// inModule holds the samples that must not rest on a runner. See inPlaceOfLive.
@@ -122,9 +122,7 @@ func (e *epoch) endSurvey(view *ledger.View) {
 		}
 		if kind >= called {
 			s.unhurried += len(s.queued) - first
-		}
-		if kind >= takenOver {
-			slices.Reverse(s.queued[first:]) // their own keepers work from the other end
+			slices.Reverse(s.queued[first:]) // their committees or their own keepers work from the other end
 		}
 	}
 	e.queue = s.queued
@@ -185,7 +183,7 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	}
 	t.samples = own.Without(c.reach)
 	e.enqueue(t)
-	e.enqueue(task{claim: index, kind: called, due: t.due, samples: own.Within(c.reach)})
+	e.enqueue(task{claim: index, kind: called, samples: own.Within(c.reach)})
 	if left == (overdue{}) {
 		return
 	}
