@@ -49,6 +49,9 @@ func (e *epoch) timeFor(samples int) time.Duration {
 	return time.Duration(samples) * e.usualSampleTime() / time.Duration(e.workers)
 }
 
+// firstRound returns the mean time from the seed to a claim's latest vote.
+func (e *epoch) firstRound() time.Duration { return e.lastVotes / time.Duration(max(e.voted, 1)) }
+
 // gap is what this keeper would have to run of a claim whose votes have stopped, unless its second committee is called.
 type gap struct {
 	claim uint32
@@ -94,7 +97,7 @@ func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 	if calls.underWay || e.voted == 0 {
 		return
 	}
-	firstRound := e.lastVotes / time.Duration(e.voted)
+	firstRound := e.firstRound()
 	claims := e.worthCalling(view.Summary().GetCounts(), firstRound)
 	if len(claims) == 0 {
 		calls.gatheringSince = now.Now

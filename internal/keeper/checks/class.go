@@ -97,6 +97,8 @@ type epoch struct {
 	lastVotes    time.Duration
 	// allowance is how many samples keepers may still run early for each open claim.
 	allowance int
+	// headStart is how long a called claim is left to its second committee.
+	headStart time.Duration
 	rulings   landings
 	calls     calls
 	turnout   turnout
@@ -118,7 +120,6 @@ type claim struct {
 	// running holds the samples whose ruling is under way.
 	running vote.Samples
 	// reach holds the samples that its second committee is expected to cover, as foreseen when the class had reachAt votes.
-	called  bool
 	reach   vote.Samples
 	reachAt int
 	// bondedRight holds the bonded samples that this keeper has found right beside a wrong sample.

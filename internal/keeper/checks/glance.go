@@ -21,6 +21,10 @@ type waiting struct {
 	uncovered uint8
 	opened    bool
 	votes     uint8
+	// called is set once it is before its second committee. The planner saw that at calledAt, with listed samples uncovered.
+	called   bool
+	listed   uint8
+	calledAt time.Duration
 	// openedSeen is the epoch's listened time at its opening.
 	openedSeen time.Duration
 	// lastVote is the time from the seed to its latest vote.

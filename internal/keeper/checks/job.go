@@ -73,8 +73,8 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew)
 			break
 		}
 		c := &e.claims[head.claim]
-		// Votes that queue for this keeper will cover these samples. The next survey finds those that are left.
-		if head.kind >= called && now < e.busyUntil {
+		// Votes that queue for this keeper, or are yet to come, will cover these samples. The next survey finds those that are left.
+		if head.kind >= called && (now < e.busyUntil || e.inHeadStart(&c.waiting, now)) {
 			head.samples = head.samples.Without(c.reach)
 		}
 		if head.samples.Empty() {

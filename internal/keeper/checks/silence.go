@@ -20,6 +20,8 @@ const (
 	longestQuietDivisor = 16
 	// However votes trickle in, keepers listen for them only this part of the window after an opening.
 	longestWaitDivisor = 5
+	// Second committees get a head start of this part of the time that keepers would need for all called claims.
+	headStartDivisor = 8
 	// A vote and an opening cost a keeper about this much of one core, from the socket to the ledger.
 	voteTime, openingTime = 8 * time.Microsecond, 500 * time.Microsecond
 )
@@ -66,4 +68,10 @@ func (e *epoch) quietForLong(c *waiting) bool {
 	silentAVote := float64(committee.Slots-int(c.votes)) / float64(c.votes)
 	share := max(1.0/leastQuietDivisor, silentAVote*silentAVote/2)
 	return quiet >= leastQuiet && float64(quiet) >= share*float64(c.lastVote+leastQuiet)
+}
+
+// inHeadStart reports whether even an idle keeper leaves a claim to its second committee, as it could gain little by racing that.
+// The head start shrinks as claims become final, and ends with the longest wait.
+func (e *epoch) inHeadStart(w *waiting, now time.Duration) bool {
+	return w.called && now-w.calledAt < e.headStart && e.listened-w.openedSeen < e.window/longestWaitDivisor
 }

@@ -60,6 +60,8 @@ type survey struct {
 	hasEnded  bool
 	queued    []task
 	unhurried int
+	// listed sums that of the claims that it has kept.
+	listed int
 	// idleAt and unprepared become the epoch's.
 	idleAt     uint64
 	unprepared int
@@ -74,7 +76,7 @@ func (s *survey) isMoving(now time.Duration) bool {
 func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 	e, s := p.epoch, &p.epoch.survey
 	if s.looked == 0 {
-		s.idleAt, s.unprepared, s.pressing = view.Index(), 0, false
+		s.idleAt, s.unprepared, s.listed, s.pressing = view.Index(), 0, 0, false
 		e.calls.gaps, e.calls.voting = e.calls.gaps[:0], e.calls.voting[:0]
 	}
 	s.effort, s.movedAt = 0, now.Now
@@ -91,7 +93,7 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 		e.pending[s.kept] = index
 		s.kept++
 		if w := &e.claims[index].waiting; w.opened {
-			s.idleAt = 0
+			s.idleAt, s.listed = 0, s.listed+int(w.listed)
 			if w.votes < committee.Slots && !e.awaitsNoVotes(w) {
 				e.calls.voting = append(e.calls.voting, index)
 			}
@@ -103,6 +105,7 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 		return
 	}
 	e.endSurvey(view)
+	e.headStart = min(e.timeFor(s.listed/max(len(now.Live), 1))/headStartDivisor, e.firstRound())
 	p.callSecondCommittees(view, now)
 }
 
@@ -164,7 +167,7 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	due, waited := needs.samples, now.Now-needs.since
 	switch {
 	case cover.Called && !c.called:
-		c.called = true
+		c.called, c.calledAt, c.listed = true, now.Now, c.uncovered
 		e.calls.called, e.calls.gatheringSince = e.calls.called+1, now.Now
 	case cover.Callable && e.doubted(view, index, cover.Disputed).Empty() && (cover.ToCome == 0 || e.awaitsNoVotes(&c.waiting)):
 		p.noteGap(view, now, index, cover, due == cover.Uncovered)
