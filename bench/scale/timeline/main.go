@@ -39,11 +39,14 @@ func main() {
 }
 
 func write(folder string, out *csv.Writer) error {
-	run, err := history.Load(folder)
+	run, err := history.Skim(folder)
 	if err != nil {
 		return err
 	}
-	epoch := run.Epochs[0]
+	epoch, err := run.Epochs[0].Whole()
+	if err != nil {
+		return err
+	}
 	summary, records := epoch.Settled()
 	if summary == nil {
 		return errors.New("the epoch was not seen to settle")

@@ -45,15 +45,27 @@ func appendFrame(b []byte, e *Event) ([]byte, error) {
 // Decode returns the events in a history file. A frame that the file ends in
 // the middle of is what a killed process leaves, and is dropped, as are zeros
 // at the end. Any other damage is an error.
-func Decode(file []byte) ([]*Event, error) {
-	rest, ok := bytes.CutPrefix(file, []byte(magic))
-	if !ok {
-		if bytes.HasPrefix([]byte(magic), file) {
-			return nil, nil
-		}
-		return nil, errors.New("not a history file of format version 2; check an older one with the release that wrote it")
+func Decode(file []byte) (events []*Event, _ error) {
+	if err := eachEvent(file, func(e *Event, _, _ int) { events = append(events, e) }); err != nil {
+		return nil, err
 	}
-	var events []*Event
+	return events, nil
+}
+
+// eachEvent is Decode, and gives each event with the offsets of its frame.
+func eachEvent(file []byte, do func(e *Event, from, to int)) error {
+	frames, ok := bytes.CutPrefix(file, []byte(magic))
+	if ok {
+		return eachFrame(frames, len(magic), do)
+	}
+	if bytes.HasPrefix([]byte(magic), file) {
+		return nil
+	}
+	return errors.New("not a history file of format version 2; check an older one with the release that wrote it")
+}
+
+// eachFrame is eachEvent for a part of a file, which starts with the frame at an offset.
+func eachFrame(rest []byte, offset int, do func(e *Event, from, to int)) error {
 	for len(rest) >= headerSize {
 		size, body := uint64(binary.LittleEndian.Uint32(rest)), rest[headerSize:]
 		if size > uint64(len(body)) || size == 0 && len(bytes.TrimLeft(rest, "\x00")) == 0 {
@@ -62,11 +74,13 @@ func Decode(file []byte) ([]*Event, error) {
 		e := new(Event)
 		if crc32.Checksum(body[:size], castagnoli) != binary.LittleEndian.Uint32(rest[4:]) ||
 			proto.Unmarshal(body[:size], e) != nil || e.GetKind() == nil {
-			return nil, fmt.Errorf("the event at byte %d is damaged", len(file)-len(rest))
+			return fmt.Errorf("the event at byte %d is damaged", offset)
 		}
-		events, rest = append(events, e), body[size:]
+		end := offset + headerSize + int(size)
+		do(e, offset, end)
+		rest, offset = body[size:], end
 	}
-	return events, nil
+	return nil
 }
 
 // decodeJSON returns the events in a script's file.

@@ -11,12 +11,22 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-type decoder func(file []byte) ([]*Event, error)
-
-var decoders = map[string]decoder{suffix: Decode, jsonSuffix: decodeJSON}
-
 // Load reads and merges every history file in dir.
 func Load(dir string) (*History, error) {
+	h, err := Skim(dir)
+	if err != nil {
+		return nil, err
+	}
+	for i, e := range h.Epochs {
+		if h.Epochs[i], err = e.Whole(); err != nil {
+			return nil, err
+		}
+	}
+	return h, nil
+}
+
+// Skim is Load, but an epoch has its ballots, log and proofs only through [Epoch.Whole].
+func Skim(dir string) (*History, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, fmt.Errorf("read the history: %w", err)
@@ -25,8 +35,8 @@ func Load(dir string) (*History, error) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, entry := range entries {
-		if decode := decoders[filepath.Ext(entry.Name())]; decode != nil {
-			group.Go(func() error { return files[i].read(filepath.Join(dir, entry.Name()), decode) })
+		if kind := filepath.Ext(entry.Name()); kind == suffix || kind == jsonSuffix {
+			group.Go(func() error { return files[i].skim(filepath.Join(dir, entry.Name())) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -58,15 +68,27 @@ func (h *History) ReadLogs(dir string) error {
 type File struct {
 	Name   string
 	Events []*Event
+	bulk   leftOut
 }
 
-func (f *File) read(path string, decode decoder) error {
+func (f *File) skim(path string) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("read the history: %w", err)
 	}
 	f.Name = filepath.Base(path)
-	if f.Events, err = decode(data); err != nil {
+	if filepath.Ext(path) == jsonSuffix {
+		f.Events, err = decodeJSON(data)
+	} else {
+		err = eachEvent(data, func(e *Event, from, to int) {
+			if isBulk(e) {
+				f.bulk.add(e, path, from, to)
+			} else {
+				f.Events = append(f.Events, e)
+			}
+		})
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil

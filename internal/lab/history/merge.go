@@ -68,6 +68,8 @@ type Epoch struct {
 	RightOutputs                   []*RightOutputs
 	// Observers are kept apart because their clocks cannot be compared.
 	Observers []*Observed
+	// unread has what [Skim] has left in the files.
+	unread []stretch
 }
 
 // Ballot is a ballot and what came of it.
@@ -111,7 +113,7 @@ func Merge(files []File) (*History, error) {
 		h.extendTo(min(lastServedEpoch(files), maxEpochs))
 	}
 	for _, f := range files {
-		if err := h.add(f.Events); err != nil {
+		if err := h.add(f); err != nil {
 			return nil, fmt.Errorf("%s: %w", f.Name, err)
 		}
 	}
@@ -149,26 +151,38 @@ func (h *History) extendTo(last uint64) {
 	}
 }
 
-// lastServedEpoch returns the last epoch in which a post was confirmed, or of which a fact, a committee or the record was shown.
 func lastServedEpoch(files []File) (last uint64) {
 	for _, f := range files {
+		last = max(last, f.bulk.lastServed)
 		for _, e := range f.Events {
-			switch e.GetKind().(type) {
-			case *Event_Claimed, *Event_Opened, *Event_Answer, *Event_Streamed, *Event_VerdictRead, *Event_CommitteeRead, *Event_Readback:
-				if e.OK() {
-					last = max(last, e.GetEpoch())
-				}
-			}
+			last = max(last, servedEpoch(e))
 		}
 	}
 	return last
 }
 
-func (h *History) add(events []*Event) error {
-	h.Events += len(events)
-	process := Process{Name: events[0].GetStart().GetProcess()}
-	file := sorter{process: len(h.Processes), waiting: map[uint64]*Ballot{}, observed: map[*Epoch]*Observed{}}
-	for _, e := range events {
+// servedEpoch returns the event's epoch if it confirms a post, or shows a fact, a committee or the record. Otherwise it returns 0.
+func servedEpoch(e *Event) uint64 {
+	switch e.GetKind().(type) {
+	case *Event_Claimed, *Event_Opened, *Event_Answer, *Event_Streamed, *Event_VerdictRead, *Event_CommitteeRead, *Event_Readback:
+		if e.OK() {
+			return e.GetEpoch()
+		}
+	}
+	return 0
+}
+
+func (h *History) add(f File) error {
+	h.Events += len(f.Events) + f.bulk.events
+	process := Process{Name: f.Events[0].GetStart().GetProcess()}
+	file := newSorter(len(h.Processes))
+	for _, epoch := range h.Epochs {
+		if s, has := f.bulk.byEpoch[epoch.Number]; has {
+			s.process = file.process
+			epoch.unread = append(epoch.unread, s)
+		}
+	}
+	for _, e := range f.Events {
 		switch {
 		case e.GetRole() != nil:
 			process.PlaysHosts = true
@@ -206,6 +220,10 @@ type sorter struct {
 	process  int
 	waiting  map[uint64]*Ballot
 	observed map[*Epoch]*Observed
+}
+
+func newSorter(process int) sorter {
+	return sorter{process: process, waiting: map[uint64]*Ballot{}, observed: map[*Epoch]*Observed{}}
 }
 
 func (s sorter) add(epoch *Epoch, e *Event) error {

@@ -100,7 +100,7 @@ func (h *hearing) seat(s *sitting, r *round, index int) {
 	}
 	for slot := range s.logged {
 		if s.logged[slot].mark != protocol.SlotSilent {
-			s.logged[slot].mark = h.dueMark(s, h.voteKey(s.Number, h.holderOf(s, slot)), s.loggedVote(slot))
+			s.logged[slot].mark = h.dueMark(s, s.keys[s.rows[slot]], s.loggedVote(slot))
 		}
 	}
 }

@@ -22,34 +22,39 @@ func faultyKeeper(h *history.History) *history.Fault {
 	return nil
 }
 
-// withoutWordOf returns a history that lacks what one keeper told the clients. Its receipts count as lost.
+// withoutWordOf returns a history that lacks what one keeper told the clients. It has no epochs, which each go through believed.
 func withoutWordOf(keeper uint64, whole *history.History) *history.History {
 	h := *whole
 	h.Calls = slices.DeleteFunc(slices.Clone(h.Calls), func(c history.Exchange) bool { return c.GetKeeper() == keeper })
 	h.Breaches = slices.DeleteFunc(slices.Clone(h.Breaches), func(e *history.Event) bool { return slices.Contains(e.GetBreach().GetOnWordOf(), keeper) })
 	h.Epochs = nil
-	for _, e := range whole.Epochs {
-		epoch := *e
-		epoch.Ballots, epoch.Observers = nil, nil
-		epoch.Claims, epoch.Openings = unconfirmedFakes(keeper, whole, e.Claims), unconfirmedFakes(keeper, whole, e.Openings)
-		for _, b := range e.Ballots {
-			ballot := *b
-			if b.Receipt.GetKeeper() == keeper {
-				ballot.Receipt, ballot.Refusal = nil, pb.Reason_REASON_UNAVAILABLE
-			}
-			epoch.Ballots = append(epoch.Ballots, &ballot)
-		}
-		for _, o := range e.Observers {
-			seen := *o
-			// The stream stays, since it is one sequence whoever serves it.
-			for _, reads := range []*[]*history.Event{&seen.VerdictReads, &seen.CommitteeReads, &seen.EpochReads, &seen.StatementReads, &seen.Readbacks} {
-				*reads = slices.DeleteFunc(slices.Clone(*reads), func(read *history.Event) bool { return read.GetKeeper() == keeper })
-			}
-			epoch.Observers = append(epoch.Observers, &seen)
-		}
-		h.Epochs = append(h.Epochs, &epoch)
-	}
 	return &h
+}
+
+// believed returns an epoch without what the faulty keeper told the clients, if there is one. Its receipts count as lost.
+func (r *run) believed(e *history.Epoch) *history.Epoch {
+	if r.faulty == nil {
+		return e
+	}
+	keeper, epoch := r.faulty.GetFaultyKeeper(), *e
+	epoch.Ballots, epoch.Observers = nil, nil
+	epoch.Claims, epoch.Openings = unconfirmedFakes(keeper, r.History, e.Claims), unconfirmedFakes(keeper, r.History, e.Openings)
+	for _, b := range e.Ballots {
+		ballot := *b
+		if b.Receipt.GetKeeper() == keeper {
+			ballot.Receipt, ballot.Refusal = nil, pb.Reason_REASON_UNAVAILABLE
+		}
+		epoch.Ballots = append(epoch.Ballots, &ballot)
+	}
+	for _, o := range e.Observers {
+		seen := *o
+		// The stream stays, since it is one sequence whoever serves it.
+		for _, reads := range []*[]*history.Event{&seen.VerdictReads, &seen.CommitteeReads, &seen.EpochReads, &seen.StatementReads, &seen.Readbacks} {
+			*reads = slices.DeleteFunc(slices.Clone(*reads), func(read *history.Event) bool { return read.GetKeeper() == keeper })
+		}
+		epoch.Observers = append(epoch.Observers, &seen)
+	}
+	return &epoch
 }
 
 // unconfirmedFakes returns posts without one keeper's acknowledgements to fakes. Unlike hosts, those ask no second keeper.

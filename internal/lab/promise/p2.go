@@ -10,23 +10,26 @@ import (
 	"kestrelgrid.example/assay/protocol"
 )
 
-// onlyProperVotesCount checks the part of P2 that is about no single claim: no vote counts
-// on a committee that does not exist, and a published deadline moves only later, and only as the heartbeats say.
+// onlyProperVotesCount checks the part of P2 that is about no vote: a published deadline moves only later, and only as the heartbeats say.
 func onlyProperVotesCount(r *run, result *Result) {
 	for rec := range r.settled(result) {
 		checkDeadlinesStay(rec, result)
 		checkTimes(rec, result)
-		checkFates(r, rec, result)
-		for _, b := range rec.Ballots {
-			round := rec.round(b.GetRound())
-			for i := range b.Len() {
-				if round != nil && int(round.At(b.GetVotes(), i).Claim) < len(rec.claims) {
-					continue
-				}
-				result.Checked++
-				if b.Receipt.Fate(i) == pb.Fate_FATE_COUNTED {
-					result.broken(rec.Number, "a vote of %s in round %d counted, and there is no such committee", r.Roles[b.Host].GetName(), b.GetRound())
-				}
+	}
+}
+
+// checkBallots checks the part of P2 that is about no single claim: receipts have the right fates, and no vote counts on a committee that does not exist.
+func checkBallots(r *run, rec *record, result *Result) {
+	checkFates(r, rec, result)
+	for _, b := range rec.Ballots {
+		round := rec.round(b.GetRound())
+		for i := range b.Len() {
+			if round != nil && int(round.At(b.GetVotes(), i).Claim) < len(rec.claims) {
+				continue
+			}
+			result.Checked++
+			if b.Receipt.Fate(i) == pb.Fate_FATE_COUNTED {
+				result.broken(rec.Number, "a vote of %s in round %d counted, and there is no such committee", r.Roles[b.Host].GetName(), b.GetRound())
 			}
 		}
 	}

@@ -14,21 +14,25 @@ import (
 // opening and goodbye that was acknowledged. A ballot that is sent again gets the same receipt.
 func acknowledgedMeansDurable(r *run, result *Result) {
 	for rec := range r.settled(result) {
-		checkReceiptsWhole(r, rec, result)
-		checkReceiptsStay(r, rec, result)
 		checkPostsKept(r, rec, result)
 		checkGoodbyesKept(r, rec, result)
 		if rec.log == nil && r.Terms.GetPostsMissing() {
 			result.unproven("the log of epoch %d was not read back", rec.Number)
 		}
 	}
-	for rec := range r.withLogs() {
+	if missing := r.Hosts - len(r.Roles); missing > 0 {
+		result.unproven("%d of the %d hosts left no history", missing, r.Hosts)
+	}
+}
+
+// checkPostsLogged is the part of P5 that needs an epoch's ballots, or the posts in its log.
+func checkPostsLogged(r *run, rec *record, result *Result) {
+	checkReceiptsWhole(r, rec, result)
+	checkReceiptsStay(r, rec, result)
+	if rec.log != nil {
 		checkReceiptsLogged(r, rec, result)
 		checkOpeningsLogged(r, rec, result)
 		checkProofs(r, rec, result)
-	}
-	if missing := r.Hosts - len(r.Roles); missing > 0 {
-		result.unproven("%d of the %d hosts left no history", missing, r.Hosts)
 	}
 }
 

@@ -21,7 +21,6 @@ func noDivergence(r *run, result *Result) {
 		for _, o := range rec.Observers {
 			checkStream(rec, o, result)
 		}
-		checkOneLog(rec, result)
 	}
 	for rec := range r.withLogs() {
 		if last := r.logged(rec.Number - 1); last != nil && !proto.Equal(last.log.After, rec.log.Before) {
@@ -109,7 +108,7 @@ func checkStream(rec *record, o *history.Observed, result *Result) {
 }
 
 // checkOneLog requires that a log index has one stamp, and that stamps rise with it.
-func checkOneLog(rec *record, result *Result) {
+func checkOneLog(_ *run, rec *record, result *Result) {
 	var receipts []*history.Answer
 	for _, b := range rec.Ballots {
 		if b.Receipt.GetIndex() != 0 {

@@ -110,7 +110,7 @@ func checkHonestTags(r *run, h *hearing, result *Result) {
 			if v.tag == (vote.Tag{}) || role.Cheats(h.Number) && role.Works(h.Number) || role.BehaviourIn(h.Number) == scenario.Rogue {
 				continue
 			}
-			if !s.follows(h.voteKey(s.Number, holder), s.loggedVote(slot), s.listed, h.right[s.claim]) {
+			if !s.follows(s.keys[s.rows[slot]], s.loggedVote(slot), s.listed, h.right[s.claim]) {
 				result.broken(h.Number, "%v: honest %s signed a wrong tag", s, r.label(holder))
 			}
 		}

@@ -9,7 +9,6 @@ package promise
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -35,10 +34,11 @@ type Result struct {
 	described map[string]int
 }
 
-// checker looks at the whole run, and may also look at each claim with its votes.
+// checker looks at the whole run, which has no votes. It may also look at each epoch with its votes, and at each claim with its own.
 type checker struct {
 	promise, name string
 	check         func(*run, *Result)
+	checkEpoch    func(*run, *record, *Result)
 	checkClaim    func(*run, *hearing, *Result)
 	testedBy      scope
 }
@@ -53,49 +53,48 @@ const (
 )
 
 var checkers = []checker{
-	{"P1", "same committees", sameCommittees, checkDuties, everyRun},
-	{"P2", "only proper votes count", onlyProperVotesCount, checkVotesProper, everyRun},
-	{"P3", "two-thirds rule", twoThirdsRule, checkFactsEarned, everyRun},
-	{"P4", "verdicts stay", verdictsStay, nil, everyRun},
-	{"P5", "acknowledged means durable", acknowledgedMeansDurable, checkVotesKept, everyRun},
-	{"P6", "no committee before the seal", noCommitteeBeforeSeal, nil, everyRun},
-	{"P7", "no divergence", noDivergence, nil, everyRun},
-	{"P8", "right outcomes", rightOutcomes, checkAgainstWork, everyRun},
-	{"P9", "nothing stays open", nothingStaysOpen, nil, everyRun},
-	{"P10", "honest bonds stay", honestBondsStay, nil, everyRun},
-	{"P11", "one faulty keeper does no harm", oneFaultyKeeperHarmsNobody, nil, someRuns},
-	{"funds", "accounts and lines add up", fundsAddUp, nil, marketRuns},
-	{"books", "the feed and books balance", booksBalance, nil, marketRuns},
-	{"weights", "the proven weights vote", provenWeightsVote, nil, someRuns},
-	{"orders", "once, whole or never", ordersHappenOnce, nil, marketRuns},
-	{"payouts", "paid once", payoutsHappenOnce, nil, marketRuns},
-	{"cash", "cash waits, and is paid once", cashWaits, nil, someRuns},
-	{"shadow", "no money until one list goes live", shadowEndsOnce, nil, someRuns},
-	{"keys", "replaced keys are refused", replacedKeysAreRefused, nil, marketRuns},
-	{"grants", "no key does more than it may", keysKeepToTheirGrants, nil, someRuns},
-	{"bans", "banned keys stay out", bansHold, nil, someRuns},
-	{"owners", "owners' orders hold", ownersOrdersHold, nil, marketRuns},
-	{"modules", "modules stay, and harm nobody", modulesStayAndHarmNobody, nil, someRuns},
-	{"fairness", "faults cost hosts nothing", faultsCostNothing, nil, someRuns},
+	{"P1", "same committees", sameCommittees, nil, checkDuties, everyRun},
+	{"P2", "only proper votes count", onlyProperVotesCount, checkBallots, checkVotesProper, everyRun},
+	{"P3", "two-thirds rule", twoThirdsRule, nil, checkFactsEarned, everyRun},
+	{"P4", "verdicts stay", verdictsStay, nil, nil, everyRun},
+	{"P5", "acknowledged means durable", acknowledgedMeansDurable, checkPostsLogged, checkVotesKept, everyRun},
+	{"P6", "no committee before the seal", noCommitteeBeforeSeal, nil, nil, everyRun},
+	{"P7", "no divergence", noDivergence, checkOneLog, nil, everyRun},
+	{"P8", "right outcomes", rightOutcomes, nil, checkAgainstWork, everyRun},
+	{"P9", "nothing stays open", nothingStaysOpen, nil, nil, everyRun},
+	{"P10", "honest bonds stay", honestBondsStay, nil, nil, everyRun},
+	{"P11", "one faulty keeper does no harm", oneFaultyKeeperHarmsNobody, nil, nil, someRuns},
+	{"funds", "accounts and lines add up", fundsAddUp, nil, nil, marketRuns},
+	{"books", "the feed and books balance", booksBalance, nil, nil, marketRuns},
+	{"weights", "the proven weights vote", provenWeightsVote, nil, nil, someRuns},
+	{"orders", "once, whole or never", ordersHappenOnce, nil, nil, marketRuns},
+	{"payouts", "paid once", payoutsHappenOnce, nil, nil, marketRuns},
+	{"cash", "cash waits, and is paid once", cashWaits, nil, nil, someRuns},
+	{"shadow", "no money until one list goes live", shadowEndsOnce, nil, nil, someRuns},
+	{"keys", "replaced keys are refused", replacedKeysAreRefused, nil, nil, marketRuns},
+	{"grants", "no key does more than it may", keysKeepToTheirGrants, nil, nil, someRuns},
+	{"bans", "banned keys stay out", bansHold, nil, nil, someRuns},
+	{"owners", "owners' orders hold", ownersOrdersHold, nil, nil, marketRuns},
+	{"modules", "modules stay, and harm nobody", modulesStayAndHarmNobody, nil, nil, someRuns},
+	{"fairness", "faults cost hosts nothing", faultsCostNothing, nil, nil, someRuns},
 }
 
 // Check runs every checker, and returns their results in order of promise.
-func Check(h *history.History) []Result {
-	r := newRun(h)
-	shares := make([][]Result, runtime.GOMAXPROCS(0))
-	var group sync.WaitGroup
-	for i := range shares {
-		group.Go(func() { shares[i] = checkClaims(r, i, len(shares)) })
+func Check(h *history.History) []Result { return CheckAndVisit(h, func(*history.Epoch) {}) }
+
+// CheckAndVisit is Check, and lends each whole epoch in turn to visit, which must not change it.
+func CheckAndVisit(h *history.History, visit func(*history.Epoch)) []Result {
+	r, heard := newRun(h), make([]Result, len(checkers))
+	for _, e := range h.Epochs {
+		r.records = append(r.records, r.hear(e, heard, visit))
 	}
-	group.Wait()
 	results := make([]Result, len(checkers))
+	var group sync.WaitGroup
 	for i, c := range checkers {
 		results[i] = Result{Promise: c.promise, Name: c.name}
 		group.Go(func() {
 			c.check(r, &results[i])
-			for _, share := range shares {
-				results[i].absorb(share[i])
-			}
+			results[i].absorb(heard[i])
 		})
 	}
 	group.Wait()
@@ -123,25 +122,6 @@ func addBreaches(results []Result, breaches []*history.Event) []Result {
 			i, results = len(results), append(results, Result{Promise: breach.GetPromise(), Name: "as the rig saw it"})
 		}
 		results[i].expect(false, "%s", breach.GetWhat())
-	}
-	return results
-}
-
-// checkClaims hears one share of each epoch's claims, and counts the duties done on them.
-// A committee is drawn once for all the checkers, since that is most of the work.
-func checkClaims(r *run, share, shares int) []Result {
-	results := make([]Result, len(checkers))
-	for rec := range r.settled(new(Result)) {
-		h, claims := &hearing{record: rec}, len(rec.claims)
-		for index := claims * share / shares; index < claims*(share+1)/shares; index++ {
-			h.turnTo(index)
-			h.countDuties()
-			for i, c := range checkers {
-				if c.checkClaim != nil {
-					c.checkClaim(r, h, &results[i])
-				}
-			}
-		}
 	}
 	return results
 }

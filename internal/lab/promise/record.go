@@ -61,28 +61,28 @@ type record struct {
 	duties []duties
 }
 
+// newRun returns a run that has no records yet.
 func newRun(h *history.History) *run {
 	faulty := faultyKeeper(h)
 	if faulty != nil {
 		h = withoutWordOf(faulty.GetFaultyKeeper(), h)
 	}
-	r := &run{History: h, faulty: faulty, network: naive.NetworkID(h.Network), roles: h.RolesByKey(), orders: ordersSent(h.Calls)}
-	for _, e := range h.Epochs {
-		rec := &record{Epoch: e, founders: keeperIDs(h.Network.GetKeepers())}
-		rec.unusable = rec.index()
-		r.records = append(r.records, rec)
-		if rec.unusable != nil {
-			continue
-		}
-		rec.naive = naive.Epoch{Epoch: rec.summary, Network: r.network}
-		rec.sortVotes(h.Roles)
-		rec.addRoles(h.Roles)
-		if log := e.Log(); log != nil {
-			rec.log = rec.readLog(log)
-		}
-		rec.splitByClass()
+	return &run{History: h, faulty: faulty, network: naive.NetworkID(h.Network), roles: h.RolesByKey(), orders: ordersSent(h.Calls)}
+}
+
+func (r *run) newRecord(whole *history.Epoch) *record {
+	rec := &record{Epoch: whole, founders: keeperIDs(r.Network.GetKeepers())}
+	if rec.unusable = rec.index(); rec.unusable != nil {
+		return rec
 	}
-	return r
+	rec.naive = naive.Epoch{Epoch: rec.summary, Network: r.network}
+	rec.sortVotes(r.Roles)
+	rec.addRoles(r.Roles)
+	if log := whole.Log(); log != nil {
+		rec.log = rec.readLog(log)
+	}
+	rec.splitByClass()
+	return rec
 }
 
 // logged returns an epoch if its log is at hand, and otherwise nil.

@@ -37,6 +37,8 @@ type round struct {
 	refs     []ref
 	// The votes on claim i are refs[starts[i]:starts[i+1]].
 	starts []int
+	// keys has each validator's, by table row.
+	keys []vote.Key
 }
 
 func (r *round) votesOn(claim int) []ref { return r.refs[r.starts[claim]:r.starts[claim+1]] }
@@ -80,6 +82,9 @@ func (rec *record) sortVotes(roles map[uint32]*history.Role) {
 	for _, r := range rec.rounds {
 		if r != nil {
 			rec.sortRound(r)
+			for row := range rec.table.Len() {
+				r.keys = append(r.keys, rec.voteKey(r.Number, rec.table.Row(row).ID))
+			}
 		}
 	}
 }

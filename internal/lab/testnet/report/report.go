@@ -58,7 +58,7 @@ func FromFolder(dir string) (*Report, error) {
 	if _, err := os.Stat(files); err != nil {
 		files, logs = dir, dir
 	}
-	h, err := history.Load(files)
+	h, err := history.Skim(files)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,13 @@ func FromFolder(dir string) (*Report, error) {
 
 // New checks and sums up a history.
 func New(h *history.History) *Report {
-	r := &Report{Violations: []Violation{}, Epochs: []Epoch{}, HistoryEvents: h.Events, Promises: promise.Check(h)}
+	r := &Report{Violations: []Violation{}, Epochs: []Epoch{}, HistoryEvents: h.Events}
+	roles := h.RolesByKey()
+	r.Promises = promise.CheckAndVisit(h, func(e *history.Epoch) {
+		if summary, hosts := e.Settled(); summary != nil {
+			r.Epochs = append(r.Epochs, settled{h, e, roles, summary, hosts}.sumUp())
+		}
+	})
 	for _, result := range r.Promises {
 		for _, detail := range result.Details {
 			r.Violations = append(r.Violations, Violation{result.Promise, detail})
@@ -95,12 +101,6 @@ func New(h *history.History) *Report {
 	hostEpochs := uint64(hosts * max(len(h.Epochs), 1))
 	r.BytesSentPerHost /= hostEpochs
 	r.BytesReceivedPerHost /= hostEpochs
-	roles := h.RolesByKey()
-	for _, e := range h.Epochs {
-		if summary, hosts := e.Settled(); summary != nil {
-			r.Epochs = append(r.Epochs, settled{h, e, roles, summary, hosts}.sumUp())
-		}
-	}
 	for _, e := range r.Epochs {
 		r.add(e.Pay)
 		r.WorstAckMS = max(r.WorstAckMS, e.WorstAckMS)
