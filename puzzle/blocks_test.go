@@ -25,6 +25,25 @@ func TestHashBlocksEqualsSHA256(t *testing.T) {
 	}
 }
 
+func TestHashShortEqualsSHA256(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	for _, n := range []int{0, 1, 2, 3, 256, 257, 3000} {
+		messages, sums, want := make([]Short, n), make([][16]byte, n), make([][32]byte, n)
+		for i := range messages {
+			m := &messages[i]
+			m.Len = uint8(random.Uint64() % (MostShort + 1))
+			_, _ = random.Read(m.Bytes[:m.Len+4]) // it never fails
+			want[i] = sha256.Sum256(m.Bytes[:m.Len])
+		}
+		HashShort(messages, sums)
+		for i := range messages {
+			if sums[i] != [16]byte(want[i][:]) {
+				t.Fatalf("sum %d of %d, of %d bytes, is wrong", i, n, messages[i].Len)
+			}
+		}
+	}
+}
+
 func TestPartlyFilledLanesDoNotAllocate(t *testing.T) {
 	const n = Lanes + Lanes/2
 	p, units, messages, sums := newPuzzle(t, KindChain, 1), make([]Unit, n), make([]message, n), make([]Output, n)

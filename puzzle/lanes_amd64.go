@@ -54,6 +54,18 @@ func hashSome(messages []message, sums []Output) {
 	copy(sums, h.first[:])
 }
 
+// hashPadded hashes the listed messages, which have the same number of blocks.
+func hashPadded(messages []Short, sums [][16]byte, list []uint8, blocks int) {
+	if !havePairs {
+		hashListed(messages, sums, list)
+		return
+	}
+	for n := 0; n < len(list); n += 2 {
+		i, j := list[n], list[min(n+1, len(list)-1)]
+		hashPaddedPair(&sums[i], &sums[j], &messages[i].Bytes[0], &messages[j].Bytes[0], sha256Constants, blocks)
+	}
+}
+
 // hash hashes each of the first count records, then that hash, and so on, steps
 // times in all. There must be Lanes records, and count and steps are at least 1.
 // It is not inlined because its prologue is where the scheduler gets in.
@@ -75,6 +87,9 @@ func hashLanes(h *hashes, records *byte, f *format, c *constants, steps uint32)
 
 //go:noescape
 func hashPairs(h *hashes, records *byte, f *format, c *constants, count int)
+
+//go:noescape
+func hashPaddedPair(firstSum, secondSum *[16]byte, first, second *byte, c *constants, blocks int)
 
 // rehashPairs replaces each hash with its own, steps times. It is an eighth faster than hashPairs: see journal/lanes.md.
 //

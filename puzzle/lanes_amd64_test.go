@@ -20,6 +20,7 @@ func TestSlowerProcessorsGiveTheSameResults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			TestComputeEqualsOneUnitAtATime(t)
 			TestHashBlocksEqualsSHA256(t)
+			TestHashShortEqualsSHA256(t)
 			TestWorkAtTheHighestCostCanBeCancelled(t)
 		})
 	}

@@ -96,6 +96,49 @@ pair:
 	JG    pair
 	RET
 
+// LOAD_WORDS reads four words of the blocks at R8 and R9, ordering their bytes by X13.
+#define LOAD_WORDS(i, a, b) MOVOU (16*i)(R8), a; MOVOU (16*i)(R9), b; PSHUFB X13, a; PSHUFB X13, b
+
+// EACH_HALF applies do to each half of both states, and its place on the stack.
+#define EACH_HALF(do) do(X1, 0); do(X2, 16); do(X7, 32); do(X8, 48)
+#define SAVE(half, offset) MOVOU half, offset(SP)
+#define ADD_SAVED(half, offset) MOVOU offset(SP), X13; PADDD X13, half
+
+// func hashPaddedPair(firstSum, secondSum *[16]byte, first, second *byte, c *constants, blocks int)
+TEXT ·hashPaddedPair(SB), NOSPLIT, $64-48
+	MOVQ first+16(FP), R8
+	MOVQ second+24(FP), R9
+	MOVQ c+32(FP), SI
+	MOVQ blocks+40(FP), BX
+	START
+
+block:
+	MOVOU ·bigEndian(SB), X13
+	LOAD_WORDS(0, X3, X9)
+	LOAD_WORDS(1, X4, X10)
+	LOAD_WORDS(2, X5, X11)
+	LOAD_WORDS(3, X6, X12)
+	EACH_HALF(SAVE)
+	LEAQ constants_rounds(SI), DX
+	SIXTEEN_ROUNDS(EXTEND)
+	SIXTEEN_ROUNDS(EXTEND)
+	SIXTEEN_ROUNDS(EXTEND)
+	SIXTEEN_ROUNDS(NOTHING)
+	EACH_HALF(ADD_SAVED)
+	ADDQ $64, R8
+	ADDQ $64, R9
+	DECQ BX
+	JNZ  block
+
+	MOVOU  ·bigEndian(SB), X13
+	SHUFPS $0xbb, X2, X1
+	SHUFPS $0xbb, X8, X7
+	MOVQ   firstSum+0(FP), DI
+	STORE(X1, 0)
+	MOVQ   secondSum+8(FP), DI
+	STORE(X7, 0)
+	RET
+
 // PADDING reads a quarter of the block that follows a hash, for both chains.
 #define PADDING(i, a, b) MOVOU ·hashesFormat+(format_quarters+i*quarter__size+quarter_padding)(SB), a; MOVO a, b
 

@@ -44,7 +44,9 @@ type Round struct {
 	// positions has each slot's place in the shuffled order. Without the shuffle, a
 	// small epoch's draw would give one owner's slots the same few samples.
 	positions []uint16
-	windows   []Samples
+	// windows has each slot's samples, and starts the first of them round the ring.
+	windows []Samples
+	starts  []uint8
 }
 
 // NewRound returns a round of a sealed epoch, or nil if no vote can be cast in it.
@@ -64,7 +66,7 @@ func RecordedRound(e *pb.Epoch, number uint32) *Round {
 	}
 	r := &Round{
 		Draws: protocol.NewDraw(e, number), Number: number, sealID: e.GetSeal().GetId(),
-		positions: make([]uint16, size), windows: make([]Samples, size),
+		positions: make([]uint16, size), windows: make([]Samples, size), starts: make([]uint8, size),
 	}
 	type lot struct {
 		slot int
@@ -76,10 +78,11 @@ func RecordedRound(e *pb.Epoch, number uint32) *Round {
 	}
 	slices.SortFunc(lots, func(a, b lot) int { return bytes.Compare(a.hash[:], b.hash[:]) })
 	for position, l := range lots {
-		r.positions[l.slot], r.windows[l.slot] = uint16(position), run(position, Window)
+		start, window := position, Window
 		if number == protocol.SecondRound {
-			r.windows[l.slot] = run(position/secondSlotsASample, SecondWindow)
+			start, window = position/secondSlotsASample, SecondWindow
 		}
+		r.positions[l.slot], r.windows[l.slot], r.starts[l.slot] = uint16(position), run(start, window), uint8(start%puzzle.Samples)
 	}
 	return r
 }

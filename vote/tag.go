@@ -1,7 +1,6 @@
 package vote
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -53,17 +52,6 @@ func Opened(opened []byte) *Outputs {
 	return o
 }
 
-// appendTo adds the outputs of some samples in rising order.
-func (o *Outputs) appendTo(to []byte, samples Samples) []byte {
-	for half, word := range [...]uint64{samples.low, samples.high} {
-		for ; word != 0; word &= word - 1 {
-			sample := 64*half + bits.TrailingZeros64(word)
-			to = binary.LittleEndian.AppendUint32(to, binary.LittleEndian.Uint32(o.At(sample)))
-		}
-	}
-	return to
-}
-
 // Vote is one slot's tag.
 type Vote struct {
 	committee.Place
@@ -101,14 +89,39 @@ func TagAt(votes []byte, i int) Tag { return Tag(votes[i*Size+4:]) }
 // blockMessage is the longest message that fits one block of SHA-256.
 const blockMessage = 55
 
+// headerSize is the length of a tag's message before the outputs: the key and the place.
+const headerSize = len(Key{}) + 4
+
 // Tagger makes many tags side by side. Its zero value is ready, and it may be used again after Tags.
 type Tagger struct {
 	tags []Tag
-	// The messages that fill one block wait here, with the place of each one's tag.
-	blocks [][blockMessage]byte
-	waits  []int
+	// Nearly all messages of the first round fill one block. Others are of any length.
+	blocks queue[[blockMessage]byte]
+	others queue[puzzle.Short]
 	sums   [][16]byte
 	taken  bool
+}
+
+// queue holds messages that wait to be hashed, and the place of each one's tag.
+type queue[Message any] struct {
+	messages []Message
+	places   []int
+}
+
+// next returns the room for a message whose tag is the next one. It may hold an earlier message.
+func (q *queue[Message]) next(t *Tagger) *Message {
+	q.places, t.tags = append(q.places, len(t.tags)), append(t.tags, Tag{})
+	q.messages = slices.Grow(q.messages, 1)[:len(q.messages)+1]
+	return &q.messages[len(q.messages)-1]
+}
+
+func (q *queue[Message]) flush(t *Tagger, hash func([]Message, [][16]byte)) {
+	t.sums = slices.Grow(t.sums[:0], len(q.messages))[:len(q.messages)]
+	hash(q.messages, t.sums)
+	for i, place := range q.places {
+		t.tags[place] = tagOf(t.sums[i][:])
+	}
+	q.messages, q.places = q.messages[:0], q.places[:0]
 }
 
 // Add asks for the tag of a slot, from the outputs of the samples that it checks.
@@ -116,27 +129,36 @@ func (t *Tagger) Add(r *Round, key *Key, p committee.Place, listed Samples, outp
 	if t.taken {
 		t.tags, t.taken = t.tags[:0], false
 	}
-	// Nearly every tag is of a first-round window that does not wrap round, and those are written in place.
-	const header, window = len(key) + 4, Window * puzzle.ShortSize
+	// Without this test Go makes its own by reading the first output, which misses the cache.
+	if outputs == nil {
+		panic("vote: a tag needs outputs")
+	}
+	const window = Window * puzzle.ShortSize
 	from := r.Position(p.Slot) * puzzle.ShortSize
-	// Without the test for nil, Go makes its own by reading the first output, which misses the cache.
-	if outputs != nil && r.Number == protocol.FirstRound && from+window <= len(outputs) && header+window == blockMessage {
-		block := t.nextBlock()
-		*(*[8]byte)(block[:]) = [8]byte(key[:])
-		*(*[8]byte)(block[len(key)-8:]) = [8]byte(key[len(key)-8:])
-		binary.BigEndian.PutUint32(block[len(key):], r.placeNumber(p))
-		copyWindow((*[blockMessage - header]byte)(block[header:]), (*[blockMessage - header]byte)(outputs[from:]))
+	if r.Number == protocol.FirstRound && from+window <= len(outputs) && headerSize+window == blockMessage {
+		block := t.blocks.next(t)
+		putHeader((*[headerSize]byte)(block[:]), key, r.placeNumber(p))
+		copyWindow((*[blockMessage - headerSize]byte)(block[headerSize:]), (*[blockMessage - headerSize]byte)(outputs[from:]))
 		return
 	}
-	var buffer [header + SecondWindow*puzzle.ShortSize]byte
-	message := binary.BigEndian.AppendUint32(append(buffer[:0], key[:]...), r.placeNumber(p))
-	message = outputs.appendTo(message, r.Checks(p.Slot, listed))
-	if len(message) == blockMessage {
-		copy(t.nextBlock()[:], message)
-		return
+	message := t.others.next(t)
+	*message = puzzle.Short{}
+	putHeader((*[headerSize]byte)(message.Bytes[:]), key, r.placeNumber(p))
+	// The samples go in rising order, so those that a window has beyond the end of the ring come first.
+	checks, start := r.Checks(p.Slot, listed), r.starts[p.Slot]
+	end := uint(headerSize)
+	if start+SecondWindow > puzzle.Samples {
+		end = gather(message, end, (*secondWindow)(outputs[:]), checks.low)
+		start = puzzle.Samples - SecondWindow
 	}
-	sum := sha256.Sum256(message)
-	t.tags = append(t.tags, tagOf(sum[:]))
+	end = gather(message, end, (*secondWindow)(outputs[int(start)*puzzle.ShortSize:]), checks.rotate(puzzle.Samples-int(start)).low)
+	message.Len = uint8(end)
+}
+
+func putHeader(to *[headerSize]byte, key *Key, place uint32) {
+	*(*[8]byte)(to[:]) = [8]byte(key[:])
+	*(*[8]byte)(to[len(key)-8:]) = [8]byte(key[len(key)-8:])
+	binary.BigEndian.PutUint32(to[len(key):], place)
 }
 
 // copyWindow copies in pieces, as Go calls a function for more than 16 bytes.
@@ -146,11 +168,18 @@ func copyWindow(to, from *[36]byte) {
 	*(*[4]byte)(to[32:]) = *(*[4]byte)(from[32:])
 }
 
-// nextBlock returns the room for a message whose tag is the next one.
-func (t *Tagger) nextBlock() *[blockMessage]byte {
-	t.waits, t.tags = append(t.waits, len(t.tags)), append(t.tags, Tag{})
-	t.blocks = slices.Grow(t.blocks, 1)[:len(t.blocks)+1]
-	return &t.blocks[len(t.blocks)-1]
+// secondWindow is the outputs of so many samples in a row.
+type secondWindow [SecondWindow * puzzle.ShortSize]byte
+
+// gather adds the outputs whose bits are set to a message that has some bytes, and returns how many it has then.
+// It writes all and moves on only after those, since a loop over the bits would end where nobody can predict.
+func gather(to *puzzle.Short, end uint, from *secondWindow, bits uint64) uint {
+	for at := 0; at < len(from); at += puzzle.ShortSize {
+		*(*[puzzle.ShortSize]byte)(to.Bytes[end:]) = [puzzle.ShortSize]byte(from[at:])
+		end += uint(bits&1) * puzzle.ShortSize
+		bits >>= 1
+	}
+	return end
 }
 
 // Tags returns the tags asked for since the last call, in order. They last until the next Add.
@@ -158,12 +187,9 @@ func (t *Tagger) Tags() []Tag {
 	if t.taken {
 		return nil
 	}
-	t.sums = slices.Grow(t.sums[:0], len(t.blocks))[:len(t.blocks)]
-	puzzle.HashBlocks(t.blocks, t.sums)
-	for i, place := range t.waits {
-		t.tags[place] = tagOf(t.sums[i][:])
-	}
-	t.blocks, t.waits, t.taken = t.blocks[:0], t.waits[:0], true
+	t.blocks.flush(t, puzzle.HashBlocks)
+	t.others.flush(t, puzzle.HashShort)
+	t.taken = true
 	return t.tags
 }
 
