@@ -72,25 +72,21 @@ var joinedBriefs = sync.Pool{New: func() any { return new([]byte) }}
 
 // BriefsHash commits to the briefs behind a ballot's votes: one for each run of votes on the same claim.
 func (r *Round) BriefsHash(votes []byte, briefOf func(claim uint32) Brief) []byte {
-	return r.HashBriefsBy(votes, func(to []byte, claim uint32) []byte {
-		brief := briefOf(claim)
-		return brief.Append(to, r.Number)
-	})
-}
-
-// HashBriefsBy is BriefsHash with a function that encodes each brief itself.
-func (r *Round) HashBriefsBy(votes []byte, appendBrief func(to []byte, claim uint32) []byte) []byte {
 	room := joinedBriefs.Get().(*[]byte)
 	defer joinedBriefs.Put(room)
 	joined := (*room)[:0]
-	for i, last := 0, uint32(0); i < len(votes)/Size; i++ {
-		claim := r.PlaceAt(votes, i).Claim
-		if i == 0 || claim != last {
-			joined = appendBrief(joined, claim)
+	for i := range len(votes) / Size {
+		if claim := r.PlaceAt(votes, i).Claim; i == 0 || claim != r.PlaceAt(votes, i-1).Claim {
+			brief := briefOf(claim)
+			joined = brief.Append(joined, r.Number)
 		}
-		last = claim
 	}
 	*room = joined
+	return HashOfBriefs(joined)
+}
+
+// HashOfBriefs is BriefsHash for a caller that has laid the briefs end to end.
+func HashOfBriefs(joined []byte) []byte {
 	sum := canon.New("briefs").SumAfter(joined)
 	return sum[:]
 }

@@ -146,13 +146,13 @@ func (t *Tagger) Add(r *Round, key *Key, p committee.Place, listed Samples, outp
 	putHeader((*[headerSize]byte)(message.Bytes[:]), key, r.placeNumber(p))
 	// The samples go in rising order, so those that a window has beyond the end of the ring come first.
 	checks, start := r.Checks(p.Slot, listed), r.starts[p.Slot]
-	end := uint(headerSize)
+	gathered, count := (*secondWindow)(message.Bytes[headerSize:]), uint(0)
 	if start+SecondWindow > puzzle.Samples {
-		end = gather(message, end, (*secondWindow)(outputs[:]), checks.low)
+		count = gather(gathered, count, (*secondWindow)(outputs[:]), checks.low)
 		start = puzzle.Samples - SecondWindow
 	}
-	end = gather(message, end, (*secondWindow)(outputs[int(start)*puzzle.ShortSize:]), checks.rotate(puzzle.Samples-int(start)).low)
-	message.Len = uint8(end)
+	count = gather(gathered, count, (*secondWindow)(outputs[int(start)*puzzle.ShortSize:]), checks.rotate(puzzle.Samples-int(start)).low)
+	message.Len = uint8(headerSize + int(count)*puzzle.ShortSize)
 }
 
 func putHeader(to *[headerSize]byte, key *Key, place uint32) {
@@ -171,15 +171,17 @@ func copyWindow(to, from *[36]byte) {
 // secondWindow is the outputs of so many samples in a row.
 type secondWindow [SecondWindow * puzzle.ShortSize]byte
 
-// gather adds the outputs whose bits are set to a message that has some bytes, and returns how many it has then.
+// gather adds the outputs whose bits are set to so many others, and returns how many there are then.
 // It writes all and moves on only after those, since a loop over the bits would end where nobody can predict.
-func gather(to *puzzle.Short, end uint, from *secondWindow, bits uint64) uint {
-	for at := 0; at < len(from); at += puzzle.ShortSize {
-		*(*[puzzle.ShortSize]byte)(to.Bytes[end:]) = [puzzle.ShortSize]byte(from[at:])
-		end += uint(bits&1) * puzzle.ShortSize
+func gather(to *secondWindow, count uint, from *secondWindow, bits uint64) uint {
+	const size = puzzle.ShortSize
+	for at := 0; at < len(from); at += size {
+		first := count % SecondWindow * size // the remainder only spares a check of the bounds
+		*(*[size]byte)(to[first : first+size]) = [size]byte(from[at : at+size])
+		count += uint(bits & 1)
 		bits >>= 1
 	}
-	return end
+	return count
 }
 
 // Tags returns the tags asked for since the last call, in order. They last until the next Add.

@@ -2,6 +2,7 @@ package court
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -281,7 +282,6 @@ func (s *View) preview(b *Ballot, limited bool) Answer {
 	if receipt := s.firstReceipt(b); receipt != nil {
 		return Answer{Receipt: receipt}
 	}
-	s.fetchSealed(b)
 	for i := range b.fates {
 		b.fates[i] = s.fateBySeal(b, b.place(i))
 		if b.fates[i] == pb.Fate_FATE_COUNTED {
@@ -315,18 +315,42 @@ func (s *View) preview(b *Ballot, limited bool) Answer {
 	return Answer{Changes: true}
 }
 
+// restsOnRecord reports whether a ballot's briefs are those of this moment.
 func (s *View) restsOnRecord(b *Ballot) bool {
-	round, dockets := b.round.Number, s.dockets
-	want := b.round.HashBriefsBy(b.votes, func(to []byte, claim uint32) []byte {
-		if int(claim) >= len(dockets) {
-			return (&vote.Brief{Claim: claim}).Append(to, round)
+	d := desks.Get().(*desk)
+	defer desks.Put(d)
+	d.briefs = d.briefs[:0]
+	for from := 0; from < len(b.fates); from += votesAStep {
+		places := d.step(b, from)
+		s.fetchBriefs(places, b.round.Number)
+		d.briefs = s.appendBriefs(d.briefs, b, from, places)
+	}
+	return b.hasBriefs(d.briefs)
+}
+
+func (b *Ballot) hasBriefs(joined []byte) bool {
+	return bytes.Equal(vote.HashOfBriefs(joined), b.GetBriefsHash())
+}
+
+// appendBriefs adds a brief for each run of votes on one claim that begins in a step.
+func (s *View) appendBriefs(to []byte, b *Ballot, from int, places []committee.Place) []byte {
+	round, dockets, last := b.round.Number, s.dockets, uint32(math.MaxUint32) // no vote can name that claim
+	if from > 0 {
+		last = b.place(from - 1).Claim
+	}
+	for _, p := range places {
+		switch claim := p.Claim; {
+		case claim == last:
+		case int(claim) >= len(dockets):
+			to = (&vote.Brief{Claim: claim}).Append(to, round)
+		default:
+			to = vote.AppendFirstBrief(to, claim, &dockets[claim].Host, dockets[claim].Score)
+			if round == protocol.SecondRound {
+				// A View can see part of a later entry's calls, and an audit knows only the briefs of whole entries.
+				to = s.listedBy(claim, s.Index).Append(to)
+			}
 		}
-		to = vote.AppendFirstBrief(to, claim, &dockets[claim].Host, dockets[claim].Score)
-		if round == protocol.FirstRound {
-			return to
-		}
-		// A View can see part of a later entry's calls, and an audit knows only the briefs of whole entries.
-		return s.listedBy(claim, s.Index).Append(to)
-	})
-	return bytes.Equal(want, b.GetBriefsHash())
+		last = p.Claim
+	}
+	return to
 }

@@ -12,16 +12,18 @@ import (
 
 // markTheRest checks the tags of votes whose claims were opened or called after their ballots were read.
 func (s *View) markTheRest(ballots []*Ballot) {
-	m := markerPool.Get().(*marker)
-	defer markerPool.Put(m)
+	d := desks.Get().(*desk)
+	defer desks.Put(d)
 	for _, b := range ballots {
-		for _, i := range b.unmarked {
-			if s.canMark(b.read[i].claim(), b.round.Number) {
-				m.add(s.Court, b, int(i))
+		for step := range slices.Chunk(b.unmarked, votesAStep) {
+			for _, i := range step {
+				if s.canMark(b.read[i].claim(), b.round.Number) {
+					d.askTag(s.Court, b, int(i), b.place(int(i)))
+				}
 			}
+			d.mark(b)
 		}
 	}
-	m.flush(s.Court)
 }
 
 // countVotes judges and counts a ballot's votes, and returns how many count.

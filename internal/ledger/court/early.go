@@ -89,15 +89,15 @@ func (c *Court) markEarlyTags(o *Opening, wanted positions) {
 			slots, rows, given = append(slots, slot), append(rows, early.rows[slot].Load()), append(given, tag)
 		}
 	}
-	m := markerPool.Get().(*marker)
-	defer markerPool.Put(m)
+	d := desks.Get().(*desk)
+	defer desks.Put(d)
 	for _, row := range rows {
 		prefetch.Of(&c.keys[row])
 	}
 	for n, slot := range slots {
-		m.tagger.Add(round, &c.keys[rows[n]], committee.Place{Claim: o.claim, Slot: slot}, vote.All(), o.outputs)
+		d.tagger.Add(round, &c.keys[rows[n]], committee.Place{Claim: o.claim, Slot: slot}, vote.All(), o.outputs)
 	}
-	for n, right := range m.tagger.Tags() {
+	for n, right := range d.tagger.Tags() {
 		if markOf(vote.TagOfNumber(given[n]), right) == valid {
 			o.valid.add(round.Position(slots[n]))
 		} else {

@@ -1,6 +1,7 @@
 package court
 
 import (
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/support/prefetch"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -28,15 +29,6 @@ func (c *Court) fetchBrief(claim, round uint32) {
 	}
 }
 
-// fetchForSecondMarks is fetchForMarks for the second round.
-func (c *Court) fetchForSecondMarks(b *Ballot) {
-	for i, v := range b.read {
-		if b.fates[i] == pb.Fate_FATE_COUNTED && c.IsOpened(v.claim()) {
-			fetchWindow(c.dockets[v.claim()].outputs, uint(vote.SecondStart(v.position())), vote.SecondWindow)
-		}
-	}
-}
-
 // fetchWindow asks for both ends of a slot's window.
 func fetchWindow(outputs *vote.Outputs, first, samples uint) {
 	// The test spares Go's own, which would read the first byte.
@@ -46,27 +38,30 @@ func fetchWindow(outputs *vote.Outputs, first, samples uint) {
 	}
 }
 
-// fetchForMarks takes a ballot of the first round. It asks for each slot's window, or for the place of its early tag.
-func (c *Court) fetchForMarks(b *Ballot) {
-	for i, v := range b.read {
-		if b.fates[i] != pb.Fate_FATE_COUNTED {
+// fetchForMarks asks for the window of each slot of a step, or for the place of its early tag.
+func (c *Court) fetchForMarks(b *Ballot, from int, places []committee.Place) {
+	for n, p := range places {
+		if b.fates[from+n] != pb.Fate_FATE_COUNTED {
 			continue
 		}
-		sealed := &c.dockets[v.claim()]
-		if c.IsOpened(v.claim()) {
-			fetchWindow(sealed.outputs, uint(v.position()), vote.Window)
-		} else if early := sealed.early.Load(); early != nil {
-			slot := b.place(i).Slot
-			prefetch.Of(&early.tags[slot])
-			prefetch.Of(&early.rows[slot])
+		switch sealed, position := &c.dockets[p.Claim], b.read[from+n].position(); {
+		case !c.IsOpened(p.Claim):
+			if early := sealed.early.Load(); early != nil && b.round.Number == protocol.FirstRound {
+				prefetch.Of(&early.tags[p.Slot])
+				prefetch.Of(&early.rows[p.Slot])
+			}
+		case b.round.Number == protocol.FirstRound:
+			fetchWindow(sealed.outputs, uint(position), vote.Window)
+		default:
+			fetchWindow(sealed.outputs, uint(vote.SecondStart(position)), vote.SecondWindow)
 		}
 	}
 }
 
-func (c *Court) fetchSealed(b *Ballot) {
-	for i := range b.fates {
-		if claim := b.place(i).Claim; int(claim) < len(c.dockets) {
-			c.fetchBrief(claim, b.round.Number)
+func (c *Court) fetchBriefs(places []committee.Place, round uint32) {
+	for _, p := range places {
+		if int(p.Claim) < len(c.dockets) {
+			c.fetchBrief(p.Claim, round)
 		}
 	}
 }

@@ -86,14 +86,14 @@ func (s *View) WouldHoldCopy(posted *pb.Ballot, row int32) bool {
 
 // previewLate checks the tags of a judged ballot's late votes, and returns how many slots noteLate would mark.
 func (s *View) previewLate(b *Ballot) (votes int) {
-	m := markerPool.Get().(*marker)
-	defer markerPool.Put(m)
+	d := desks.Get().(*desk)
+	defer desks.Put(d)
 	for i, fate := range b.fates {
 		if fate == pb.Fate_FATE_LATE {
-			m.add(s.Court, b, i)
+			d.askTag(s.Court, b, i, b.place(i))
 		}
 	}
-	m.flush(s.Court)
+	d.mark(b)
 	for range s.newlyLate(b) {
 		votes++
 	}

@@ -2,6 +2,7 @@ package court
 
 import (
 	"math"
+	"slices"
 
 	"kestrelgrid.example/assay/committee"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -62,75 +63,69 @@ func (s *View) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 	if err != nil {
 		return nil, err
 	}
-	first := b.round.Number == protocol.FirstRound
-	b.plain = true
-	for i := range b.fates {
-		p := b.place(i)
-		b.fates[i] = s.fateBySeal(b, p)
-		if b.fates[i] != pb.Fate_FATE_NO_SUCH_CLAIM {
-			s.fetchBrief(p.Claim, b.round.Number)
-			b.read[i] = readVote(p.Claim)<<claimShift | readVote(b.round.Position(p.Slot))<<positionShift
+	d := desks.Get().(*desk)
+	defer desks.Put(d)
+	d.briefs, b.plain = d.briefs[:0], true
+	allCalled := true
+	for from := 0; from < len(b.fates); from += votesAStep {
+		places := d.step(b, from)
+		s.judgeBySeal(b, from, places)
+		s.fetchForMarks(b, from, places)
+		d.briefs = s.appendBriefs(d.briefs, b, from, places)
+		if b.round.Number == protocol.SecondRound {
+			called, haveSamples := s.areCalled(b.round, places)
+			allCalled, b.plain = allCalled && called, b.plain && haveSamples
 		}
-		if b.fates[i] != pb.Fate_FATE_COUNTED || b.tag(i) == (vote.Tag{}) {
-			b.plain = false
-		}
+		s.markAhead(d, b, from, places)
 	}
-	// What these ask for arrives while the briefs are hashed.
-	if first {
-		s.fetchForMarks(b)
-	} else {
-		s.fetchForSecondMarks(b)
-		b.plain = b.plain && s.allHaveSamples(b)
-	}
-	b.rightBriefs = (first || s.allCalled(b)) && s.restsOnRecord(b)
-	s.markAhead(b)
+	b.rightBriefs = allCalled && b.hasBriefs(d.briefs)
 	return b, nil
 }
 
-// allCalled reports whether the briefs of a ballot of the second round can no longer change.
-func (s *View) allCalled(b *Ballot) bool {
-	for i, v := range b.read {
-		if b.fates[i] != pb.Fate_FATE_NO_SUCH_CLAIM && s.listedBy(v.claim(), s.Index).Empty() {
-			return false
+// judgeBySeal takes the votes of one step, which begins with the given vote of a ballot. So do the functions below.
+func (s *View) judgeBySeal(b *Ballot, from int, places []committee.Place) {
+	for n, p := range places {
+		i, fate := from+n, s.fateBySeal(b, p)
+		b.fates[i] = fate
+		if fate != pb.Fate_FATE_NO_SUCH_CLAIM {
+			s.fetchBrief(p.Claim, b.round.Number)
+			b.read[i] = readVote(p.Claim)<<claimShift | readVote(b.round.Position(p.Slot))<<positionShift
+		}
+		if fate != pb.Fate_FATE_COUNTED || b.tag(i) == (vote.Tag{}) {
+			b.plain = false
 		}
 	}
-	return true
 }
 
-// allHaveSamples reports whether each slot of a second round's ballot is called for some sample. All its claims must exist.
-func (s *View) allHaveSamples(b *Ballot) bool {
-	for i, v := range b.read {
-		if b.round.Checks(b.place(i).Slot, s.listedBy(v.claim(), s.Index)).Empty() {
-			return false
+// areCalled reports whether the second briefs of some places can no longer change, and whether each of those that exist has a sample to check.
+func (s *View) areCalled(round *vote.Round, places []committee.Place) (called, haveSamples bool) {
+	called, haveSamples = true, true
+	for _, p := range places {
+		if int(p.Claim) >= len(s.dockets) {
+			continue
+		}
+		if listed := s.listedBy(p.Claim, s.Index); round.Checks(p.Slot, listed).Empty() {
+			called, haveSamples = called && !listed.Empty(), false
 		}
 	}
-	return true
+	return called, haveSamples
 }
 
 // markAhead checks the tags of the votes whose claims are ready for that, and files those of early votes.
-func (s *View) markAhead(b *Ballot) {
-	m := markerPool.Get().(*marker)
-	defer markerPool.Put(m)
-	unmarked := make([]uint16, 0, committee.SecondSlots)
-	for i, v := range b.read {
-		switch {
+func (s *View) markAhead(d *desk, b *Ballot, from int, places []committee.Place) {
+	for n, p := range places {
+		switch i := from + n; {
 		case b.fates[i] != pb.Fate_FATE_COUNTED:
-		case s.canMark(v.claim(), b.round.Number):
-			m.add(s.Court, b, i)
+		case s.canMark(p.Claim, b.round.Number):
+			d.askTag(s.Court, b, i, p)
 		default:
-			unmarked = append(unmarked, uint16(i))
+			b.unmarked = append(slices.Grow(b.unmarked, len(b.fates)-i), uint16(i))
+			if b.round.Number == protocol.FirstRound && !s.PastMidpoint && s.file(b, i) {
+				b.read[i] |= filedBit
+			}
 		}
 	}
-	m.flush(s.Court)
-	b.unmarked = append(b.unmarked, unmarked...)
-	if b.round.Number != protocol.FirstRound || s.PastMidpoint {
-		return
-	}
-	for _, i := range unmarked {
-		if s.file(b, int(i)) {
-			b.read[i] |= filedBit
-		}
-	}
+	d.mark(b)
 }
 
 // canMark reports whether it is known for good which outputs a committee's tags are made of.
