@@ -90,7 +90,19 @@ func (f *randomFunction) global(valueType byte) byte {
 	return byte(firstGlobal + pick(f.chance, placesOf(f.types, valueType)...))
 }
 
+// address is often the sum of a constant and something else, which may wrap, and may be in a variable that is set again before it is used.
 func (f *randomFunction) address(depth int) []byte {
+	const add, subtract = 0x6a, 0x6b
+	plain := f.plainAddress(depth)
+	if !f.oneIn(3) {
+		return plain
+	}
+	addend := f.constant(tI32)
+	rest := join(plain, addend, []byte{subtract}, pick(f.chance, nil, join([]byte{0x22}, f.variable(tI32))))
+	return pick(f.chance, join(rest, addend, []byte{add}), join(addend, rest, []byte{add}))
+}
+
+func (f *randomFunction) plainAddress(depth int) []byte {
 	if f.oneIn(3) {
 		return i32Const(f.IntN(hashedMemory))
 	}

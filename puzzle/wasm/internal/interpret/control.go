@@ -34,8 +34,8 @@ func (t *translator) begin(i meter.Instruction) {
 		t.loops++
 		t.emit(instruction{kind: kindCharge, number: t.Steps[t.loops]})
 	case opIf:
-		b.toElse = []int{len(t.code)}
-		t.emit(instruction{kind: kindJumpUnless, left: t.pop()})
+		t.emit(t.jumpWhen(t.pop(), false))
+		b.toElse = []int{len(t.code) - 1}
 	}
 	b.depth = len(t.operands)
 	t.blocks, t.fresh = append(t.blocks, b), false
@@ -66,7 +66,7 @@ func (t *translator) end() {
 // arrive makes some jumps lead to the next instruction.
 func (t *translator) arrive(jumps []int) {
 	for _, at := range jumps {
-		t.code[at].number = uint32(len(t.code))
+		t.code[at].number, t.lastJoin = uint32(len(t.code)), len(t.code)
 	}
 	t.fresh = false
 }
@@ -97,11 +97,11 @@ func (t *translator) branch(label uint32) {
 func (t *translator) branchIf(label uint32) {
 	condition := t.pop()
 	if b := t.labelled(label); !b.takesValue() {
-		t.jump(b, instruction{kind: kindJumpIf, left: condition})
+		t.jump(b, t.jumpWhen(condition, true))
 		return
 	}
-	skip := len(t.code)
-	t.emit(instruction{kind: kindJumpUnless, left: condition})
+	t.emit(t.jumpWhen(condition, false))
+	skip := len(t.code) - 1
 	t.branch(label)
 	t.arrive([]int{skip})
 }

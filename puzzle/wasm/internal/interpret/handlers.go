@@ -16,6 +16,8 @@ const (
 	ofVectors = 0x400 << iota
 	// reversed takes the operands in the other order.
 	reversed
+	// jumping jumps if a comparison holds.
+	jumping
 )
 
 // form is how a handler holds a value. Floats and vectors share a register.
@@ -80,7 +82,10 @@ func (t *handlerTable) exit() uintptr { return t.at(len(t.byOpcode) + 2*t.common
 
 // mirrors has, for some opcodes, the one that gives the same result for swapped operands. Handlers make no NaN, so floats count too.
 var mirrors = func() map[meter.Opcode]meter.Opcode {
-	all := map[meter.Opcode]meter.Opcode{}
+	// Less and greater, with and without equality.
+	all := bothWays(map[meter.Opcode]meter.Opcode{
+		0x48: 0x4a, 0x49: 0x4b, 0x4c: 0x4e, 0x4d: 0x4f, 0x53: 0x55, 0x54: 0x56, 0x57: 0x59, 0x58: 0x5a, 0x5d: 0x5e, 0x5f: 0x60, 0x63: 0x64, 0x65: 0x66,
+	})
 	// Equality, sums, products and the operations on bits.
 	for _, opcode := range []meter.Opcode{0x46, 0x47, 0x51, 0x52, 0x5b, 0x5c, 0x61, 0x62, 0x6a, 0x6c, 0x71, 0x72, 0x73, 0x7c, 0x7e, 0x83, 0x84, 0x85, 0x92, 0x94, 0xa0, 0xa2} {
 		all[opcode] = opcode
@@ -88,19 +93,13 @@ var mirrors = func() map[meter.Opcode]meter.Opcode {
 	for _, number := range []meter.Opcode{78, 80, 81, 110, 142, 149, 174, 181, 186, 206, 213, 228, 230, 240, 242} {
 		all[meter.Vector+number] = meter.Vector + number
 	}
-	// Less and greater, with and without equality.
-	for less, greater := range map[meter.Opcode]meter.Opcode{
-		0x48: 0x4a, 0x49: 0x4b, 0x4c: 0x4e, 0x4d: 0x4f, 0x53: 0x55, 0x54: 0x56, 0x57: 0x59, 0x58: 0x5a, 0x5d: 0x5e, 0x5f: 0x60, 0x63: 0x64, 0x65: 0x66,
-	} {
-		all[less], all[greater] = greater, less
-	}
 	return all
 }()
 
 // swapped returns the handler that does the same with the operands swapped, or nil.
 func (t *handlerTable) swapped(h *handler) *handler {
-	if mirror, found := mirrors[h.opcode]; found {
-		return t.byOpcode[mirror]
+	if mirror, found := mirrors[h.opcode&^jumping]; found {
+		return t.byOpcode[mirror+h.opcode&jumping]
 	}
 	return t.byOpcode[h.opcode+reversed]
 }

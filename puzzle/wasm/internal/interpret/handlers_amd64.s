@@ -35,14 +35,16 @@
 #define VECTOR const_firstVector
 #define OF_VECTORS const_ofVectors
 #define REVERSED const_reversed
+#define JUMPING const_jumping
 
 // The bodies of control. A jump to a loop pays for the turn itself, and lands behind the loop's charge.
 #define ADVANCE ADDQ $link__size, LINK
 #define DISPATCH JMP link_handler(LINK)
-#define CHARGE MOVL link_steps(LINK), AX; CMPQ AX, STEPS_LEFT; JHI out; SUBQ AX, STEPS_LEFT
-#define JUMP MOVL link_steps(LINK), AX; ADDQ link_number(LINK), LINK; SUBQ AX, STEPS_LEFT; JCS unpaid; DISPATCH
+#define CHARGE MOVL link_added(LINK), AX; CMPQ AX, STEPS_LEFT; JHI out; SUBQ AX, STEPS_LEFT
+#define JUMP MOVL link_added(LINK), AX; ADDQ link_number(LINK), LINK; SUBQ AX, STEPS_LEFT; JCS unpaid; DISPATCH
 #define JUMP_UNLESS(skip) skip 6(PC); JUMP
 #define BRANCH(skip) TESTL ACC, ACC; JUMP_UNLESS(skip)
+#define COMPARE_AND_JUMP(compare, skip) FIND(link_right); compare ACC, SLOT; JUMP_UNLESS(skip)
 #define JUMP_TABLE MOVL ACC, CX; CMPQ CX, link_number(LINK); CMOVQHI link_number(LINK), CX; IMUL3Q $(const_tableEntrySize*link__size), CX, CX; ADDQ CX, LINK
 
 #define AS_IT_IS
@@ -53,7 +55,7 @@
 #define CONSTANT MOVQ link_number(LINK), AX; MOVOU (AX), X0
 
 // The bodies of memory. REACH checks the end of an access, and leaves it in CX.
-#define REACH(address) MOVL address, CX; ADDQ link_number(LINK), CX; CMPQ CX, MEMORY_SIZE; JHI out
+#define REACH(address) MOVL address, CX; ADDL link_added(LINK), CX; ADDQ link_number(LINK), CX; CMPQ CX, MEMORY_SIZE; JHI out
 #define LOAD(size, move, register) REACH(ACC); move -size(MEMORY)(CX*1), register
 #define STORE(size, move, register) FIND(link_right); REACH(SLOT); move register, -size(MEMORY)(CX*1)
 #define STORE_LANE(size, move) EXTRACT(move, DX); STORE(size, move, DX)

@@ -99,7 +99,11 @@ func (c *testCode) add(opcode meter.Opcode, to, left, right slot) (resultSize in
 			c.operands = c.operands[:1]
 		}
 		c.compute(i)
-		c.code[len(c.code)-1].to = to
+		last := &c.code[len(c.code)-1]
+		last.to, last.addend = to, math.MaxUint32
+		if opcode&jumping != 0 {
+			last.kind = kindJumpIfCompared
+		}
 	}
 	if moved.movesVector {
 		return vectorSize
@@ -111,7 +115,7 @@ func (c *testCode) add(opcode meter.Opcode, to, left, right slot) (resultSize in
 func (c *testCode) finish() (inGo, linked *function) {
 	c.add(0x50, notJumped, notJumped, 0)
 	for at := range c.code {
-		if i := &c.code[at]; i.kind == kindJump || i.kind == kindJumpIf || i.kind == kindJumpUnless {
+		if i := &c.code[at]; i.kind.leadsToNumber() {
 			i.number = uint32(len(c.code))
 		}
 	}

@@ -14,7 +14,8 @@ type link struct {
 	number uint64
 	// Slots are given as offsets in bytes.
 	to, left, right uint32
-	steps           uint32
+	// added is the steps that it charges, or the addend of an address.
+	added uint32
 }
 
 const (
@@ -111,6 +112,9 @@ func (i *instruction) handlerOpcode() meter.Opcode {
 	if !found {
 		opcode = i.opcode
 	}
+	if i.kind == kindJumpIfCompared {
+		opcode += jumping
+	}
 	if i.movesVector {
 		opcode += ofVectors
 	}
@@ -121,8 +125,7 @@ func (i *instruction) handlerOpcode() meter.Opcode {
 func (f *function) joins() []bool {
 	isJoin := make([]bool, len(f.code)+1)
 	for at, i := range f.code {
-		switch i.kind {
-		case kindJump, kindJumpIf, kindJumpUnless:
+		if i.kind.leadsToNumber() {
 			isJoin[min(int(i.number), len(f.code))] = true
 		}
 		// An entry of a table follows the table, a jump, or an instruction without a handler.
@@ -140,24 +143,24 @@ func (f *function) linkOf(at, globals int) (l link, inBounds bool) {
 	number := int(i.number)
 	l, inBounds = link{left: i.left, right: i.right}, true
 	switch {
-	case i.kind == kindJump, i.kind == kindJumpIf, i.kind == kindJumpUnless:
+	case i.kind.leadsToNumber():
 		if number+1 < len(f.code) && f.code[number].kind == kindCharge {
-			l.steps = f.code[number].number
+			l.added = f.code[number].number
 			number++
 		}
 		l.number, inBounds = uint64(number-at)*uint64(linkSize), number < len(f.code)
 	case i.kind == kindJumpTable:
 		l.number, inBounds = uint64(number), at+1+number*tableEntrySize < len(f.code)
 	case i.kind == kindCharge:
-		l.steps = i.number
+		l.added = i.number
 	case i.kind == kindSelect:
 		l.left, l.right, l.number, inBounds = i.number, i.left, uint64(i.right*valueSize), number < f.slots
 	case i.kind == kindGlobalGet, i.kind == kindGlobalSet:
 		l.number, inBounds = uint64(i.number*valueSize), number < globals
 	case i.kind == kindLoad:
-		l.number = uint64(i.number) + uint64(i.size)
+		l.number, l.added = uint64(i.number)+uint64(i.size), i.addend
 	case i.kind == kindStore:
-		l.left, l.right, l.number = i.right, i.left, uint64(i.number)+uint64(i.size)
+		l.left, l.right, l.number, l.added = i.right, i.left, uint64(i.number)+uint64(i.size), i.addend
 	case i.opcode == opConst:
 		l.number, inBounds = f.addressOfImmediates(number, 1)
 	case i.opcode == opShuffle:

@@ -60,6 +60,8 @@ type machine struct {
 	// Once steps is above nextLook, the limit and the context are looked at.
 	steps, nextLook uint64
 	stack           uint32
+	// compared is the result of a jump's comparison.
+	compared uint64
 	// leftAt is the offset of the link at which the handlers last left off.
 	leftAt uintptr
 }
@@ -170,6 +172,11 @@ func (m *machine) execute(f *function, base int) {
 			if left == 0 {
 				next = int(i.number)
 			}
+		case kindJumpIfCompared:
+			i.operation(place(&m.compared), place(&frame[i.left]), place(&frame[i.right]))
+			if m.compared != 0 {
+				next = int(i.number)
+			}
 		case kindJumpTable:
 			next += tableEntrySize * int(min(left, i.number))
 		case kindCharge:
@@ -197,7 +204,7 @@ func (m *machine) execute(f *function, base int) {
 
 // at returns the place in memory that a load or store names.
 func (m *machine) at(address uint32, i *instruction) place {
-	return place(unsafe.SliceData(within(m.memory, uint64(address)+uint64(i.number), uint64(i.size))))
+	return place(unsafe.SliceData(within(m.memory, uint64(address+i.addend)+uint64(i.number), uint64(i.size))))
 }
 
 // within returns a part of some bytes, and traps if they have no such part.

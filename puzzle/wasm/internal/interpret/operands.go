@@ -89,12 +89,15 @@ func (t *translator) detach(first, end slot) {
 
 // setVariable has the last instruction write to the variable itself, if it can.
 func (t *translator) setVariable(variable slot) {
-	t.detach(variable, variable+1)
 	if t.fresh {
-		t.code[len(t.code)-1].to = variable
-		t.pop()
-		return
+		// The variable's old value is saved first. That writes only to homes beneath the instruction's operands.
+		last := t.code[len(t.code)-1]
+		t.code, last.to = t.code[:len(t.code)-1], variable
+		t.detach(variable, variable+1)
+		t.emit(last)
+	} else {
+		t.detach(variable, variable+1)
+		t.emitMove(variable, t.top())
 	}
-	t.emitMove(variable, t.top())
 	t.pop()
 }

@@ -42,7 +42,9 @@ type instruction struct {
 	laneAt          uint8
 	to, left, right slot
 	// number is an offset in memory, a place in the code, an index, a number of steps, or the slot of a select's condition.
-	number    uint32
+	number uint32
+	// addend is added to an address, in 32 bits, before the offset is.
+	addend    uint32
 	operation operation
 }
 
@@ -55,6 +57,8 @@ const (
 	kindJump
 	kindJumpIf
 	kindJumpUnless
+	// kindJumpIfCompared jumps if its operation holds.
+	kindJumpIfCompared
 	// kindJumpTable is followed by its entries, of tableEntrySize instructions each.
 	kindJumpTable
 	kindCharge
@@ -72,6 +76,9 @@ const (
 	kindMemoryFill
 	kindUnreachable
 )
+
+// leadsToNumber reports whether an instruction's number is a place in the code.
+func (k kind) leadsToNumber() bool { return kindJump <= k && k <= kindJumpIfCompared }
 
 // The opcodes that the translator names.
 const (
@@ -99,6 +106,8 @@ const (
 	opMemorySize   = 0x3f
 	opMemoryGrow   = 0x40
 	opConst        = 0x41
+	opIsZero       = 0x45
+	opAdd          = 0x6a
 	opMemoryInit   = meter.Bulk + 8
 	opDataDrop     = meter.Bulk + 9
 	opMemoryCopy   = meter.Bulk + 10
@@ -148,6 +157,8 @@ type translator struct {
 	blocks   []block
 	// loops counts the loops that have begun.
 	loops int
+	// lastJoin is the last place in the code to which a jump leads from before.
+	lastJoin int
 	// fresh is set while the last instruction has made the top operand, and nothing else leads here.
 	fresh bool
 }
@@ -262,7 +273,11 @@ func (t *translator) compute(i meter.Instruction) {
 	if d.takesTwo {
 		made.right = t.pop()
 	}
-	made.left = t.pop()
+	if d.kind == kindCompute {
+		made.left = t.pop()
+	} else {
+		made.left, made.addend = t.popAddress()
+	}
 	if d.kind == kindStore {
 		t.emit(made)
 	} else {
