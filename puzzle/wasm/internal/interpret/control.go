@@ -50,9 +50,13 @@ func (t *translator) beginElse() {
 	t.operands, b.toElse, b.cutOff = t.operands[:b.depth], nil, false
 }
 
-func (t *translator) end() {
+func (t *translator) endBlock() {
 	b := *t.innermost()
-	if b.result != noResult && !b.cutOff {
+	switch {
+	case b.cutOff:
+	case len(t.blocks) == 1:
+		t.branch(0)
+	case b.result != noResult:
 		t.sendHome(b.depth)
 	}
 	t.arrive(b.toElse)
@@ -73,6 +77,9 @@ func (t *translator) arrive(jumps []int) {
 
 func (t *translator) labelled(label uint32) *block { return &t.blocks[len(t.blocks)-1-int(label)] }
 
+// returns reports whether a label is the function's own.
+func (t *translator) returns(label uint32) bool { return int(label) == len(t.blocks)-1 }
+
 func (b *block) takesValue() bool { return b.result != noResult && !b.isLoop }
 
 // jump emits a jump of some kind to the top of a loop, or to the end of any other block.
@@ -88,6 +95,13 @@ func (t *translator) jump(b *block, i instruction) {
 // branch emits at most tableEntrySize instructions, and leaves the operand stack as it is.
 func (t *translator) branch(label uint32) {
 	b := t.labelled(label)
+	if t.returns(label) {
+		if b.takesValue() {
+			t.emitMove(0, t.top())
+		}
+		t.emit(instruction{kind: kindReturn, number: t.Frame})
+		return
+	}
 	if b.takesValue() {
 		t.emitMove(t.home(b.depth), t.top())
 	}
@@ -96,7 +110,7 @@ func (t *translator) branch(label uint32) {
 
 func (t *translator) branchIf(label uint32) {
 	condition := t.pop()
-	if b := t.labelled(label); !b.takesValue() {
+	if b := t.labelled(label); !b.takesValue() && !t.returns(label) {
 		t.jump(b, t.jumpWhen(condition, true))
 		return
 	}

@@ -3,6 +3,8 @@
 package interpret
 
 import (
+	"unsafe"
+
 	"golang.org/x/sys/cpu"
 
 	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
@@ -12,9 +14,15 @@ import (
 //
 //nolint:unused // the linter does not read assembly
 const (
-	firstBulk   = int(meter.Bulk)
-	firstVector = int(meter.Vector)
+	firstBulk             = int(meter.Bulk)
+	firstVector           = int(meter.Vector)
+	linkShift, valueShift = 5, 4
+	maxStack              = meter.MaxStack
+	frameShareAt          = unsafe.Offsetof(function{}.Function) + unsafe.Offsetof(meter.Function{}.Frame)
 )
+
+// This does not compile unless the shifts are right.
+var _ [linkSize][valueSize]byte = [1 << linkShift][1 << valueShift]byte{}
 
 var hasHandlers = cpu.X86.HasSSE41 && cpu.X86.HasSSSE3
 
@@ -23,8 +31,8 @@ var hasHandlers = cpu.X86.HasSSE41 && cpu.X86.HasSSSE3
 //go:noescape
 func list(into *[mostListed]listing) (count int, first uintptr)
 
-// enter runs a function's links from a byte offset on, with two values in the handlers' registers. It sets m.leftAt to the offset of
-// the first link that it leaves to Go. Go cannot interrupt it, but every loop is charged, so it returns within stepsBetweenLooks.
+// enter runs links from a byte offset on, with two values in the handlers' registers, until one is left to Go.
+// Go cannot interrupt it, but every loop and call is charged, so it returns within stepsBetweenLooks.
 //
 //go:noescape
 func enter(m *machine, links *link, at uintptr, frame, integer, lanes *value)

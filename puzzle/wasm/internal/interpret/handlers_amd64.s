@@ -16,7 +16,7 @@
 #define MACHINE R13
 
 // An instruction fetches its left operand into a register, works on that, and stores the result. Its body changes ACC or X0
-// only if it gives its result there, so a later instruction can find a value where it was left. AX, CX, DX and X1 to X3 are free.
+// only if it gives its result there, so a later instruction can find a value where it was left. AX, CX, DX, R15 and X1 to X3 are free.
 #define ACC BX
 #define NOTHING(use)
 #define INTEGER(use) use(const_asInteger, MOVQ, ACC)
@@ -46,6 +46,22 @@
 #define BRANCH(skip) TESTL ACC, ACC; JUMP_UNLESS(skip)
 #define COMPARE_AND_JUMP(compare, skip) FIND(link_right); compare ACC, SLOT; JUMP_UNLESS(skip)
 #define JUMP_TABLE MOVL ACC, CX; CMPQ CX, link_number(LINK); CMOVQHI link_number(LINK), CX; IMUL3Q $(const_tableEntrySize*link__size), CX, CX; ADDQ CX, LINK
+
+// The bodies of calls. The callee's first link makes its frame, and a return finds in the call's link how far back the caller's is.
+#define CALLS(part) (machine_calls+part)(MACHINE)
+#define PUSH_CALL \
+	MOVQ CALLS(8), CX; CMPQ CX, CALLS(16); JCC out; INCQ CALLS(8); \
+	MOVQ LINK, AX; SUBQ LINKS, AX; SHRQ $const_linkShift, AX; MOVQ CALLS(0), R15; MOVL AX, (R15)(CX*4); \
+	FIND(link_to); ADDQ AX, FRAME
+#define CALL_DIRECT PUSH_CALL; ADDQ link_number(LINK), LINK; DISPATCH
+#define CALL_INDIRECT \
+	MOVQ link_number(LINK), AX; MOVL ACC, CX; CMPQ CX, (Program_entries+8)(AX); JCC out; MOVQ Program_entries(AX), AX; \
+	MOVL entry_typeNumber(AX)(CX*entry__size), DX; CMPL DX, link_added(LINK); JNE out; MOVL entry_link(AX)(CX*entry__size), DX; \
+	PUSH_CALL; LEAQ (LINKS)(DX*1), LINK; DISPATCH
+#define ENTER JMP makeFrame
+#define RETURN \
+	MOVQ CALLS(8), CX; SUBQ $1, CX; JCS out; MOVQ CX, CALLS(8); MOVL link_added(LINK), AX; SUBL AX, machine_stack(MACHINE); \
+	MOVQ CALLS(0), AX; MOVL (AX)(CX*4), LINK; SHLQ $const_linkShift, LINK; ADDQ LINKS, LINK; FIND(link_to); SUBQ AX, FRAME
 
 #define AS_IT_IS
 #define SELECT FIND(link_right); MOVQ link_number(LINK), CX; TESTL ACC, ACC; MOVQ (FRAME)(CX*1), ACC; CMOVQNE SLOT, ACC
@@ -133,6 +149,8 @@ out:
 	MOVQ AX, machine_steps(MACHINE)
 	SUBQ LINKS, LINK
 	MOVQ LINK, machine_leftAt(MACHINE)
+	SUBQ machine_slots(MACHINE), FRAME
+	MOVQ FRAME, machine_leftIn(MACHINE)
 	RET
 
 	// A jump has found too few steps left, and goes to the loop's charge instead.
@@ -140,6 +158,50 @@ unpaid:
 	ADDQ AX, STEPS_LEFT
 	SUBQ $link__size, LINK
 	JMP  out
+
+	// This is too long for a handler's place. It does what begin does, if the slots need not grow.
+makeFrame:
+	MOVQ link_number(LINK), DX
+	MOVQ (machine_slots+8)(MACHINE), AX
+	SUBQ function_slots(DX), AX
+	JCS  out
+	SHLQ $const_valueShift, AX
+	ADDQ machine_slots(MACHINE), AX
+	CMPQ FRAME, AX
+	JHI  out
+	MOVL machine_stack(MACHINE), CX
+	ADDL const_frameShareAt(DX), CX
+	CMPL CX, $const_maxStack
+	JHI  out
+	CHARGE
+	MOVL CX, machine_stack(MACHINE)
+	FIND(link_left)
+	PXOR X1, X1
+	CMPL AX, link_right(LINK)
+	JCC  cleared
+
+clearLocal:
+	MOVOU X1, SLOT
+	ADDL  $value__size, AX
+	CMPL  AX, link_right(LINK)
+	JCS   clearLocal
+
+cleared:
+	MOVQ (function_constants+8)(DX), CX
+	MOVQ function_constants(DX), DX
+	ADVANCE
+	SHLQ $const_valueShift, CX
+	JEQ  copied
+	ADDQ FRAME, AX
+
+copyConstant:
+	MOVOU -value__size(DX)(CX*1), X1
+	MOVOU X1, -value__size(AX)(CX*1)
+	SUBQ  $value__size, CX
+	JNE   copyConstant
+
+copied:
+	DISPATCH
 
 // func enter(m *machine, links *link, at uintptr, frame, integer, lanes *value)
 TEXT ·enter(SB), NOSPLIT|NOFRAME, $0-48

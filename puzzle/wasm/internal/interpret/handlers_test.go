@@ -62,13 +62,13 @@ type effect struct {
 }
 
 // effectOf runs a function on two operands. Of each result, it keeps only the bytes that mean something.
-func effectOf(f *function, left, right value, resultSizes ...int) (e effect) {
+func effectOf(p *Program, left, right value, resultSizes ...int) (e effect) {
 	// The memory has a margin, in which a stray write shows.
 	memory := bytes.Repeat([]byte("\x81 memory\xff"), testMemory/4)
-	m := &machine{ctx: context.Background(), memory: memory[:testMemory], slots: make([]value, testSlots)}
+	m := &machine{Program: p, ctx: context.Background(), memory: memory[:testMemory], slots: make([]value, testSlots)}
 	m.slots[leftSlot], m.slots[rightSlot] = left, right
 	defer func() { e.memory, e.trap = string(memory), recover() }()
-	m.execute(f, 0)
+	m.execute(&p.functions[0])
 	for i, size := range resultSizes {
 		clear(lanes[uint8](place(&m.slots[firstResult+i]))[size:])
 	}
@@ -112,7 +112,7 @@ func (c *testCode) add(opcode meter.Opcode, to, left, right slot) (resultSize in
 }
 
 // finish returns the function without handlers, and with them. All its jumps lead to its end.
-func (c *testCode) finish() (inGo, linked *function) {
+func (c *testCode) finish() (inGo, linked *Program) {
 	c.add(0x50, notJumped, notJumped, 0)
 	for at := range c.code {
 		if i := &c.code[at]; i.kind.leadsToNumber() {
@@ -120,11 +120,13 @@ func (c *testCode) finish() (inGo, linked *function) {
 		}
 	}
 	c.emit(instruction{kind: kindReturn})
-	c.slots = testSlots
-	inGo = new(c.function)
-	inGo.code = slices.Clone(c.code)
-	c.link(0)
-	return inGo, &c.function
+	c.slots, c.end = testSlots, len(c.code)
+	build := func() *Program {
+		return &Program{Program: &meter.Program{}, functions: []function{c.function}, code: slices.Clone(c.code)}
+	}
+	inGo, linked = build(), build()
+	linked.link()
+	return inGo, linked
 }
 
 // testedOpcodes names the handlers that a [testCode] can hold. Random modules reach the others.
@@ -134,7 +136,7 @@ func testedOpcodes(t *testing.T) []meter.Opcode {
 		t.Skip("this processor has no handlers")
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(handlers.byOpcode)), func(opcode meter.Opcode) bool {
-		return opcode&reversed != 0 || slices.Contains([]meter.Opcode{opLoop, opBrTable, opGlobalGet, opGlobalSet, opConst}, opcode%ofVectors)
+		return opcode&reversed != 0 || slices.Contains([]meter.Opcode{opBlock, opLoop, opBrTable, opReturn, opCall, opCallIndirect, opGlobalGet, opGlobalSet, opConst}, opcode%ofVectors)
 	})
 }
 
@@ -187,7 +189,7 @@ func TestEachPairDoesWhatItsHandlersDoAlone(t *testing.T) {
 	for _, first := range common {
 		for _, second := range common {
 			for _, takes := range [][2]slot{{firstResult, rightSlot}, {rightSlot, firstResult}, {leftSlot, rightSlot}, {rightSlot, leftSlot}} {
-				build := func(between ...instruction) (linked *function, sizes []int) {
+				build := func(between ...instruction) (linked *Program, sizes []int) {
 					var c testCode
 					sizes = append(sizes, c.add(first, firstResult, leftSlot, rightSlot))
 					c.code = append(c.code, between...)
@@ -216,9 +218,13 @@ func TestNoHandlerGetsAnInstructionThatIsOutOfBounds(t *testing.T) {
 		{kind: kindJump, number: 2}, {kind: kindJumpIf, number: 2}, {kind: kindJumpUnless, number: 2}, {kind: kindJumpTable, number: 1},
 		{opcode: opConst, number: 1}, {opcode: opShuffle},
 	} {
-		f := function{slots: slots, immediates: make([]value, 1), code: []instruction{i, {opcode: add}}}
-		f.link(globals)
-		if f.code[0].handled || f.code[1].handled {
+		p := Program{
+			Program:   &meter.Program{Globals: make([]meter.Instruction, globals)},
+			functions: []function{{slots: slots, end: 2, immediates: make([]value, 1)}, {slots: slots, first: 2, end: 4}},
+			code:      []instruction{i, {opcode: add}, {opcode: add}, {opcode: add}},
+		}
+		p.link()
+		if p.code[0].handled || p.code[1].handled {
 			t.Errorf("%+v has a handler, or the last instruction has", i)
 		}
 	}

@@ -69,8 +69,12 @@
 	each(with, OF_VECTORS+0x21, LANES, LANES, AS_IT_IS) // move
 
 #define OTHERS(each, with) \
+	each(with, 0x02, NOTHING, NOTHING, ENTER) \ // enter
 	each(with, 0x03, NOTHING, NOTHING, CHARGE) \ // charge
 	each(with, 0x0e, INTEGER, NOTHING, JUMP_TABLE) \ // jumpTable
+	each(with, 0x0f, NOTHING, NOTHING, RETURN) \ // return
+	each(with, 0x10, NOTHING, NOTHING, CALL_DIRECT) \ // call
+	each(with, 0x11, INTEGER, NOTHING, CALL_INDIRECT) \ // callIndirect
 	each(with, 0x23, NOTHING, INTEGER, GET_GLOBAL(MOVQ, ACC)) \ // globalGet
 	each(with, 0x24, INTEGER, NOTHING, SET_GLOBAL(MOVQ, ACC)) \ // globalSet
 	each(with, 0x2c, INTEGER, INTEGER, LOAD(1, MOVBQSX, ACC)) \ // i32Load8S

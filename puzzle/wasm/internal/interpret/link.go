@@ -1,6 +1,8 @@
 package interpret
 
 import (
+	"math"
+	"slices"
 	"unsafe"
 
 	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
@@ -10,11 +12,12 @@ import (
 // That link still has a handler of its own, so a jump or Go can go on at any of them.
 type link struct {
 	handler uintptr
-	// number is how far a jump goes, where an access ends, or the offset or address of a value, all in bytes.
+	// number is how far a jump goes, where an access ends, or the offset or address of what it needs, all in bytes.
+	// An address holds as long as the program, since Go moves nothing on its heap.
 	number uint64
 	// Slots are given as offsets in bytes.
 	to, left, right uint32
-	// added is the steps that it charges, or the addend of an address.
+	// added is the steps that it charges, the addend of an address, the type that it calls, or the stack that it frees.
 	added uint32
 }
 
@@ -26,6 +29,7 @@ const (
 // opcodeOfKind names the handlers of the instructions that come from no one opcode.
 var opcodeOfKind = map[kind]meter.Opcode{
 	kindJump: opBr, kindJumpIf: opBrIf, kindJumpUnless: opIf, kindJumpTable: opBrTable, kindCharge: opLoop,
+	kindCall: opCall, kindCallIndirect: opCallIndirect, kindEnter: opBlock, kindReturn: opReturn,
 	kindSelect: opSelect, kindGlobalGet: opGlobalGet, kindGlobalSet: opGlobalSet,
 }
 
@@ -64,26 +68,49 @@ func (r *registers) pass(h *handler, left, to slot) {
 	r.put(held{to, h.gives})
 }
 
+// entry is a place in the table as a handler reads it: its function's type, or noType, and the offset of its first link.
+type entry struct{ typeNumber, link uint32 }
+
+const noType = math.MaxUint32
+
 // link gives each instruction its handler, if the processor has any.
-//
-// Handlers check only addresses in memory. So an instruction that names anything else out
-// of bounds, as only a bug of the translator could make it, is left to Go and its checks.
-func (f *function) link(globals int) {
+func (p *Program) link() {
 	if !hasHandlers {
 		return
 	}
-	f.links = make([]link, len(f.code))
-	isJoin := f.joins()
+	p.typeNumbers = map[meter.Type]uint32{}
+	for number, t := range p.Types {
+		p.typeNumbers[t] = uint32(number)
+	}
+	p.entries = slices.Repeat([]entry{{typeNumber: noType}}, len(p.Table))
+	for at, index := range p.Table {
+		if index != nil {
+			f := &p.functions[*index]
+			p.entries[at] = entry{p.typeNumbers[f.Type], uint32(f.first) * uint32(linkSize)}
+		}
+	}
+	p.links = make([]link, len(p.code))
+	isJoin := p.joins()
+	for index := range p.functions {
+		p.linkFunction(&p.functions[index], isJoin)
+	}
+}
+
+// linkFunction picks the handlers that have the least to fetch.
+//
+// Handlers check only addresses in memory, the table, and room for a frame. So an instruction that names anything else out
+// of bounds, as only a bug of the translator could make it, is left to Go and its checks.
+func (p *Program) linkFunction(f *function, isJoin []bool) {
 	var now registers
 	// before is the last instruction's handler if that can begin a pair, and skipped is the bytes of it that are not needed.
 	var before *handler
 	var skipped uintptr
-	for at := range f.code {
-		i := &f.code[at]
+	for at := f.first; at < f.end; at++ {
+		i := &p.code[at]
 		h := handlers.byOpcode[i.handlerOpcode()]
-		l, inBounds := f.linkOf(at, globals)
+		l, inBounds := p.linkOf(f, at)
 		if h == nil || !inBounds {
-			f.links[at], now, before = link{handler: handlers.exit()}, registers{}, nil
+			p.links[at], now, before = link{handler: handlers.exit(), to: i.to * valueSize}, registers{}, nil
 			continue
 		}
 		if isJoin[at] {
@@ -95,14 +122,14 @@ func (f *function) link(globals int) {
 		}
 		atHand := now.has(held{left, h.takes})
 		if before != nil && before.isCommon && h.isCommon {
-			f.links[at-1].handler = handlers.pair(before, h, atHand) + skipped
+			p.links[at-1].handler = handlers.pair(before, h, atHand) + skipped
 		}
 		before, skipped = h, 0
 		if atHand {
 			skipped = fetchSizes[h.takes]
 		}
 		l.handler, l.to, l.left, l.right = handlers.alone(h)+skipped, i.to*valueSize, left*valueSize+uint32(i.laneAt), right*valueSize
-		f.links[at], i.handled, i.atHand = l, true, now
+		p.links[at], i.handled, i.atHand = l, true, now
 		now.pass(h, left, i.to)
 	}
 }
@@ -122,14 +149,14 @@ func (i *instruction) handlerOpcode() meter.Opcode {
 }
 
 // joins marks the instructions that can be reached other than from the one before.
-func (f *function) joins() []bool {
-	isJoin := make([]bool, len(f.code)+1)
-	for at, i := range f.code {
+func (p *Program) joins() []bool {
+	isJoin := make([]bool, len(p.code)+1)
+	for at, i := range p.code {
 		if i.kind.leadsToNumber() {
-			isJoin[min(int(i.number), len(f.code))] = true
+			isJoin[min(int(i.number), len(p.code))] = true
 		}
-		// An entry of a table follows the table, a jump, or an instruction without a handler.
-		if i.kind == kindJump || i.kind == kindJumpTable {
+		// Such an instruction is followed by an entry of a table, or by the place to which a call returns.
+		if slices.Contains([]kind{kindJump, kindJumpTable, kindCall, kindCallIndirect, kindReturn}, i.kind) {
 			isJoin[at+1] = true
 		}
 	}
@@ -138,25 +165,34 @@ func (f *function) joins() []bool {
 
 // linkOf returns an instruction's link, with no handler yet and with operands by their slots, and whether all that it names exists.
 // A handler's left operand is the one that tends to be computed last: the value of a store, and the condition of a select.
-func (f *function) linkOf(at, globals int) (l link, inBounds bool) {
-	i := &f.code[at]
+func (p *Program) linkOf(f *function, at int) (l link, inBounds bool) {
+	i := &p.code[at]
 	number := int(i.number)
 	l, inBounds = link{left: i.left, right: i.right}, true
 	switch {
 	case i.kind.leadsToNumber():
-		if number+1 < len(f.code) && f.code[number].kind == kindCharge {
-			l.added = f.code[number].number
+		if number+1 < f.end && p.code[number].kind == kindCharge {
+			l.added = p.code[number].number
 			number++
 		}
-		l.number, inBounds = uint64(number-at)*uint64(linkSize), number < len(f.code)
+		l.number, inBounds = uint64(number-at)*uint64(linkSize), f.first < number && number < f.end
 	case i.kind == kindJumpTable:
-		l.number, inBounds = uint64(number), at+1+number*tableEntrySize < len(f.code)
+		l.number, inBounds = uint64(number), at+1+number*tableEntrySize < f.end
 	case i.kind == kindCharge:
+		l.added = i.number
+	case i.kind == kindCall:
+		l.number = uint64(p.functions[number].first-at) * uint64(linkSize)
+	case i.kind == kindCallIndirect:
+		l.number, l.added = uint64(uintptr(place(p))), p.typeNumbers[p.Types[number]]
+	case i.kind == kindEnter:
+		l.number, l.left, l.right, l.added = uint64(uintptr(place(f))), slot(len(f.Params)), f.Variables, f.Steps[0]
+		inBounds = l.left <= l.right && int(f.Variables)+len(f.constants) <= f.slots
+	case i.kind == kindReturn:
 		l.added = i.number
 	case i.kind == kindSelect:
 		l.left, l.right, l.number, inBounds = i.number, i.left, uint64(i.right*valueSize), number < f.slots
 	case i.kind == kindGlobalGet, i.kind == kindGlobalSet:
-		l.number, inBounds = uint64(i.number*valueSize), number < globals
+		l.number, inBounds = uint64(i.number*valueSize), number < len(p.Globals)
 	case i.kind == kindLoad:
 		l.number, l.added = uint64(i.number)+uint64(i.size), i.addend
 	case i.kind == kindStore:
@@ -166,10 +202,9 @@ func (f *function) linkOf(at, globals int) (l link, inBounds bool) {
 	case i.opcode == opShuffle:
 		l.number, inBounds = f.addressOfImmediates(number, 2)
 	}
-	return l, inBounds && int(max(i.to, i.left, i.right)) < f.slots && at+1 < len(f.code)
+	return l, inBounds && int(max(i.to, i.left, i.right)) < f.slots && at+1 < f.end
 }
 
-// addressOfImmediates holds as long as the function, since Go moves nothing on its heap.
 func (f *function) addressOfImmediates(first, count int) (_ uint64, exist bool) {
 	if first+count > len(f.immediates) {
 		return 0, false

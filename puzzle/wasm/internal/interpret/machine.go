@@ -57,13 +57,15 @@ type machine struct {
 	dropped []bool
 	// slots holds the frames of the functions under way. Each starts at the arguments on its caller's operand stack.
 	slots []value
+	// calls has the place in the code of each call under way.
+	calls []uint32
 	// Once steps is above nextLook, the limit and the context are looked at.
 	steps, nextLook uint64
 	stack           uint32
 	// compared is the result of a jump's comparison.
 	compared uint64
-	// leftAt is the offset of the link at which the handlers last left off.
-	leftAt uintptr
+	// leftAt and leftIn are the offsets of the link and the frame at which the handlers last left off.
+	leftAt, leftIn uintptr
 }
 
 // Outcome is what a unit has left behind, whether or not it ran to its end.
@@ -99,13 +101,13 @@ func (p *Program) Run(ctx context.Context, memory Memory, arguments []uint64) (o
 		}
 	}()
 	if p.Start != nil {
-		m.call(&p.functions[*p.Start], 0)
+		m.execute(&p.functions[*p.Start])
 	}
 	m.slots = m.slots[:0]
 	for _, argument := range arguments {
 		m.slots = append(m.slots, value{low: argument})
 	}
-	m.call(&p.functions[p.Unit], 0)
+	m.execute(&p.functions[p.Unit])
 	return Outcome{Address: uint32(m.slots[0].low)}, nil
 }
 
@@ -126,8 +128,8 @@ func (m *machine) look() {
 	m.nextLook = min(m.steps+stepsBetweenLooks, m.MostSteps)
 }
 
-// call runs a function whose arguments begin at a slot, and leaves its result there.
-func (m *machine) call(f *function, base int) {
+// begin makes the frame of a function whose arguments begin at a slot.
+func (m *machine) begin(f *function, base int) (frame []value) {
 	m.stack += f.Frame
 	if m.stack > meter.MaxStack {
 		stop(ErrStack)
@@ -136,25 +138,29 @@ func (m *machine) call(f *function, base int) {
 	if missing := base + f.slots - len(m.slots); missing > 0 {
 		m.slots = append(m.slots, make([]value, missing)...)
 	}
-	frame := m.slots[base:]
+	frame = m.slots[base:]
 	clear(frame[len(f.Params):f.Variables])
 	copy(frame[f.Variables:], f.constants)
-	m.execute(f, base)
-	m.stack -= f.Frame
+	return frame
 }
 
-func (m *machine) execute(f *function, base int) {
-	code, frame := f.code, m.slots[base:]
-	for next := 0; ; {
+// execute runs a function whose arguments are in the first slots, and leaves its result there.
+func (m *machine) execute(f *function) {
+	code, frame := m.code, m.slots
+	for next, base := f.first, 0; ; {
 		i := &code[next]
-		if i.handled {
-			enter(m, &f.links[0], uintptr(next)*linkSize, &frame[:f.slots][0], &frame[i.atHand.integer.slot], &frame[i.atHand.lanes.slot])
-			next = int(m.leftAt / linkSize)
-			i = &code[next]
+		if i.handled && i.kind != kindEnter {
+			enter(m, &m.links[0], uintptr(next)*linkSize, &frame[0], &frame[i.atHand.integer.slot], &frame[i.atHand.lanes.slot])
+			next, base = int(m.leftAt/linkSize), int(m.leftIn/uintptr(valueSize))
+			i, frame = &code[next], m.slots[base:]
 		}
 		next++
 		if i.kind == kindCompute {
 			i.operation(place(&frame[i.to]), place(&frame[i.left]), place(&frame[i.right]))
+			continue
+		}
+		if i.kind == kindEnter {
+			frame = m.begin(&m.functions[i.number], base)
 			continue
 		}
 		switch left := uint32(frame[i.left].low); i.kind {
@@ -187,15 +193,18 @@ func (m *machine) execute(f *function, base int) {
 				chosen = i.right
 			}
 			move(place(&frame[i.to]), place(&frame[chosen]), nil)
-		case kindCall:
-			m.call(&m.functions[i.number], base+int(i.to))
-			frame = m.slots[base:]
-		case kindCallIndirect:
-			m.call(m.entry(left, m.Types[i.number]), base+int(i.to))
-			frame = m.slots[base:]
+		case kindCall, kindCallIndirect:
+			m.calls = append(m.calls, uint32(next-1))
+			next, base = m.callee(i, left).first, base+int(i.to)
 		case kindReturn:
-			frame[0] = frame[i.left]
-			return
+			m.stack -= i.number
+			if len(m.calls) == 0 {
+				return
+			}
+			call := m.calls[len(m.calls)-1]
+			m.calls = m.calls[:len(m.calls)-1]
+			next, base = int(call)+1, base-int(code[call].to)
+			frame = m.slots[base:]
 		default:
 			m.useState(i, frame)
 		}
@@ -215,12 +224,16 @@ func within(bytes []byte, from, size uint64) []byte {
 	return bytes[from : from+size]
 }
 
-func (m *machine) entry(index uint32, want meter.Type) *function {
+// callee returns the function that a call names, by its number or else by an index into the table.
+func (m *machine) callee(call *instruction, index uint32) *function {
+	if call.kind == kindCall {
+		return &m.functions[call.number]
+	}
 	if uint64(index) >= uint64(len(m.Table)) || m.Table[index] == nil {
 		stop(trapTable)
 	}
 	f := &m.functions[*m.Table[index]]
-	if f.Type != want {
+	if f.Type != m.Types[call.number] {
 		stop(trapType)
 	}
 	return f

@@ -11,6 +11,12 @@ type Program struct {
 	*meter.Program
 	functions   []function
 	firstValues []value
+	// code has each function's instructions in turn.
+	code []instruction
+	// These are for handlers: a link for each instruction, an entry for each place in the table, and one number for types that are the same.
+	links       []link
+	entries     []entry
+	typeNumbers map[meter.Type]uint32
 }
 
 // function is a translated function. Its frame has its variables, then its constants, then its operand stack.
@@ -18,9 +24,9 @@ type function struct {
 	meter.Function
 	constants []value
 	slots     int
-	code      []instruction
-	// links has one for each instruction, and immediates what their handlers need. Neither is used without handlers.
-	links      []link
+	// Its instructions are those of the program from first up to end.
+	first, end int
+	// immediates is what their handlers need.
 	immediates []value
 }
 
@@ -41,7 +47,7 @@ type instruction struct {
 	// laneAt is the first byte of the one lane that it extracts or stores, if any.
 	laneAt          uint8
 	to, left, right slot
-	// number is an offset in memory, a place in the code, an index, a number of steps, or the slot of a select's condition.
+	// number is an offset in memory, a place in the code, an index, a number of steps, a share of the stack, or the slot of a select's condition.
 	number uint32
 	// addend is added to an address, in 32 bits, before the offset is.
 	addend    uint32
@@ -65,6 +71,9 @@ const (
 	kindSelect
 	kindCall
 	kindCallIndirect
+	// kindEnter begins each function, and makes its frame.
+	kindEnter
+	// kindReturn leaves any result in the frame's first slot.
 	kindReturn
 	kindGlobalGet
 	kindGlobalSet
@@ -132,12 +141,13 @@ func New(module *meter.Program) *Program {
 		first, _ := constantOf(global)
 		p.firstValues = append(p.firstValues, first)
 	}
-	for _, f := range module.Functions {
-		t := translator{function: function{Function: f}, module: module, pooled: map[value]slot{}}
+	for index, f := range module.Functions {
+		t := translator{function: function{Function: f, first: len(p.code)}, module: module, code: p.code, pooled: map[value]slot{}}
+		t.emit(instruction{kind: kindEnter, number: uint32(index)})
 		t.translate()
-		t.link(len(module.Globals))
-		p.functions = append(p.functions, t.function)
+		p.functions, p.code = append(p.functions, t.function), t.code
 	}
+	p.link()
 	return p
 }
 
@@ -151,6 +161,7 @@ func constantOf(i meter.Instruction) (value, bool) {
 type translator struct {
 	function
 	module *meter.Program
+	code   []instruction
 	pooled map[value]slot
 	// operands says where each value on the operand stack is. Each also has a home, by its depth.
 	operands []operand
@@ -178,7 +189,8 @@ func (t *translator) translate() {
 			at += t.skipUnreachable(t.Code[at+1:])
 		}
 	}
-	t.emit(instruction{kind: kindReturn, left: t.home(0)})
+	t.emit(instruction{kind: kindUnreachable})
+	t.end = len(t.code)
 }
 
 // translateOne reports whether the instruction can be followed by the next.
@@ -192,7 +204,7 @@ func (t *translator) translateOne(i meter.Instruction) (goesOn bool) {
 	case opElse:
 		t.beginElse()
 	case opEnd:
-		t.end()
+		t.endBlock()
 	case opBrIf:
 		t.branchIf(i.Numbers()[0])
 	case opCall, opCallIndirect:
