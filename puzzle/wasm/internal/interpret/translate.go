@@ -2,6 +2,7 @@ package interpret
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"kestrelgrid.example/assay/puzzle/wasm/internal/meter"
 )
@@ -174,14 +175,39 @@ type translator struct {
 	fresh bool
 }
 
-func (t *translator) translate() {
+// poolConstants gives slots to the constants that are within the most loops.
+func (t *translator) poolConstants() {
+	type use struct {
+		constant value
+		loops    int
+	}
+	var uses []use
+	// loops has, for each block that has not ended, how many loops it is in.
+	loops := []int{0}
 	for _, i := range t.Code {
-		constant, isConstant := constantOf(i)
-		if _, pooled := t.pooled[constant]; isConstant && !pooled && len(t.constants) < mostConstants {
-			t.pooled[constant] = t.Variables + slot(len(t.constants))
-			t.constants = append(t.constants, constant)
+		around := loops[len(loops)-1]
+		switch constant, isConstant := constantOf(i); {
+		case isConstant:
+			uses = append(uses, use{constant, around})
+		case i.Opcode == opBlock, i.Opcode == opIf:
+			loops = append(loops, around)
+		case i.Opcode == opLoop:
+			loops = append(loops, around+1)
+		case i.Opcode == opEnd:
+			loops = loops[:len(loops)-1]
 		}
 	}
+	slices.SortStableFunc(uses, func(a, b use) int { return b.loops - a.loops })
+	for _, u := range uses {
+		if _, pooled := t.pooled[u.constant]; !pooled && len(t.constants) < mostConstants {
+			t.pooled[u.constant] = t.Variables + slot(len(t.constants))
+			t.constants = append(t.constants, u.constant)
+		}
+	}
+}
+
+func (t *translator) translate() {
+	t.poolConstants()
 	t.slots = int(t.home(0)) + 1
 	t.blocks = []block{{result: (t.Results + string(rune(noResult)))[0]}}
 	for at := 0; at < len(t.Code); at++ {
