@@ -24,7 +24,7 @@ const (
 // This does not compile unless the shifts are right.
 var _ [linkSize][valueSize]byte = [1 << linkShift][1 << valueShift]byte{}
 
-var hasHandlers = cpu.X86.HasSSE41 && cpu.X86.HasSSSE3
+var hasHandlers = cpu.X86.HasSSE41 && cpu.X86.HasSSSE3 && cpu.X86.HasPOPCNT
 
 // list describes each instruction that has a handler, and returns the address of the first handler.
 //

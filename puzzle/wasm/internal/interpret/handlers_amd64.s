@@ -83,6 +83,8 @@
 #define SHIFT(op) FIND(link_right); MOVL SLOT, CX; op CX, ACC
 #define IS_ZERO(compare) XORL CX, CX; compare ACC, $0; SETEQ CX; MOVL CX, ACC
 #define COMPARE(compare, holds) FIND(link_right); XORL CX, CX; compare ACC, SLOT; holds CX; MOVL CX, ACC
+#define LEADING_ZEROS(scan, bits) MOVL $(2*bits-1), CX; scan ACC, ACC; CMOVLEQ CX, ACC; XORL $(bits-1), ACC
+#define TRAILING_ZEROS(scan, bits) MOVL $bits, CX; scan ACC, ACC; CMOVLEQ CX, ACC
 
 // DIVIDE leaves every divisor below 1 to Go, and so all that can trap. The result is AX for the quotient, or DX for the remainder.
 #define DIVIDE(move, test, widen, op, result) FIND(link_right); move SLOT, CX; test CX, CX; JLE out; move ACC, AX; widen; op CX; MOVQ result, ACC
@@ -105,6 +107,11 @@
 #define SIGN(op, bit) PCMPEQL X1, X1; PSLLQ $bit, X1; op X0, X1; MOVO X1, X0
 #define BITS(from, into) MOVQ from, into
 #define TO_FLOAT(move, op) move ACC, CX; PXOR X0, X0; op CX, X0
+#define ROUND(op, way, compare) op $way, X0, X0; NO_NAN(compare)
+#define COPY_SIGN(bit) FIND(link_right); MOVSD SLOT, X1; PXOR X0, X1; PSRLQ $bit, X1; PSLLQ $bit, X1; PXOR X1, X0
+
+// EXTREME asks in both orders, since the processor does not rank the two zeros.
+#define EXTREME(op, merge, compare) FIND(link_right); MOVSD SLOT, X1; compare X0, X1; JPS out; MOVO X0, X2; op X1, X0; op X2, X1; merge X1, X0
 
 // TO_WHOLE leaves the least integer to Go, since the processor gives that for all that do not fit.
 #define TO_WHOLE(op, compare) op X0, ACC; compare ACC, $1; JOS out
@@ -119,6 +126,11 @@
 #define SHIFT_LANES(op, bits) FIND(link_right); MOVL SLOT, CX; ANDL $(bits-1), CX; MOVQ CX, X1; op X1, X0
 #define WIDEN_HIGH(op) PSRLO $8, X0; op X0, X0
 #define SPLAT32 PSHUFL $0, X0, X0
+#define SPLAT16 PSHUFLW $0, X0, X0; SPLAT32
+#define SPLAT8 PXOR X1, X1; PSHUFB X1, X0
+#define INVERT PCMPEQL X1, X1; PXOR X1, X0
+#define SIGN_BITS(op) op X0, ACC
+#define ANY_TRUE XORL ACC, ACC; PTEST X0, X0; SETNE ACC
 #define EXTRACT(move, register) FIND(link_left); move SLOT, register
 #define NO_NANS(compare) MOVO X0, X1; compare X1, X1, UNORDERED; PMOVMSKB X1, CX; TESTL CX, CX; JNE out
 #define FLOAT_LANES_ONE(op, compare) LANES_ONE(op); NO_NANS(compare)

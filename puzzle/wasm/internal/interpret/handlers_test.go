@@ -146,6 +146,7 @@ func resultSizeOf(opcode meter.Opcode) int {
 		4: {
 			{0x28, 0x28}, {0x2a, 0x2a}, {0x2c, 0x2f}, {0x45, 0x78}, {0x8b, 0x98}, {0xa7, 0xab}, {0xb2, 0xb6}, {0xbc, 0xbc}, {0xbe, 0xbe}, {0xc0, 0xc1},
 			{meter.Bulk, meter.Bulk + 3}, {meter.Vector + 21, meter.Vector + 27}, {meter.Vector + 31, meter.Vector + 31},
+			{meter.Vector + 83, meter.Vector + 83}, {meter.Vector + 100, meter.Vector + 100}, {meter.Vector + 164, meter.Vector + 164},
 		},
 		8: {{meter.Vector + 29, meter.Vector + 29}, {meter.Vector + 33, meter.Vector + 33}},
 	} {
