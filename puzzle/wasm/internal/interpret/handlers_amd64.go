@@ -11,8 +11,6 @@ import (
 )
 
 // These are for the assembler.
-//
-//nolint:unused // the linter does not read assembly
 const (
 	firstBulk             = int(meter.Bulk)
 	firstVector           = int(meter.Vector)
