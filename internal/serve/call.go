@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,6 +30,8 @@ type call struct {
 	cacheHeader http.Header
 	// noBucket is set by NoBucketHeader.
 	noBucket bool
+	// isEnding is set by ExpectEnd.
+	isEnding atomic.Bool
 }
 
 type callKey struct{}

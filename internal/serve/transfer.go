@@ -110,7 +110,18 @@ func (a *answer) Write(p []byte) (written int, err error) {
 	return written, nil
 }
 
+// ExpectEnd says that a stream's handler returns right after its next message, if it sends one. What is left then leaves
+// together, where that message, Connect's closing one and the end of the stream would each take a system call and a packet.
+func ExpectEnd(ctx context.Context) {
+	if c := callOf(ctx); c != nil {
+		c.isEnding.Store(true)
+	}
+}
+
 func (a *answer) Flush() {
+	if a.call.isEnding.Load() {
+		return
+	}
 	a.call.hold.AwaitClient()
 	defer a.call.hold.Resume()
 	_ = http.NewResponseController(a.ResponseWriter).Flush() // the next write fails too

@@ -93,6 +93,7 @@ func (i interceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) con
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
 		// Without this, nginx holds messages back until its buffer is full.
 		conn.ResponseHeader().Set("X-Accel-Buffering", "no")
+		defer ExpectEnd(ctx)
 		return i.wireError(i.run(conn.Spec().Procedure, func() error { return next(ctx, conn) }))
 	}
 }

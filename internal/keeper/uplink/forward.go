@@ -98,8 +98,10 @@ type batch struct {
 	*Service
 	view      *ledger.View
 	questions []*pb.Question
-	sending   sync.Mutex
-	send      func(*pb.ForwardResponse) error
+
+	sending  sync.Mutex
+	send     func(*pb.ForwardResponse) error
+	answered int
 }
 
 // part gathers the answers that get one signature.
@@ -201,6 +203,10 @@ func (b *batch) finish(ctx context.Context, p *part) error {
 	envelope.Attest(b.Signer, attestation, envelope.NewTree(b.questions, p.items))
 	b.sending.Lock()
 	defer b.sending.Unlock()
+	b.answered += len(p.items)
+	if b.answered == len(b.questions) {
+		serve.ExpectEnd(ctx)
+	}
 	return cmp.Or(b.send(&pb.ForwardResponse{Items: p.items, Attestation: attestation}), p.retry)
 }
 
