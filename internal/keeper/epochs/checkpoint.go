@@ -118,23 +118,43 @@ func (s *Store) StartsWhole(number uint64) (bool, error) {
 
 // endsOf is readEnds for a record that is open.
 func (e stored) endsOf(table *archive.Table) (*pb.Checkpoint, *Ending, error) {
-	e.from = table
-	read := func(position uint64, into proto.Message) error {
-		value, _, err := table.Get(archive.PositionKey(position))
-		return e.decode(archive.Record, value, err, into)
-	}
-	first, ending := new(pb.ExportResponse), new(Ending)
-	if err := read(table.Len()-1, ending); err != nil {
+	ending, err := e.endingOf(table)
+	if err != nil {
 		return nil, nil, err
 	}
+	first := new(pb.ExportResponse)
+	err = e.readItem(table, 0, first)
+	return first.GetBefore(), ending, err
+}
+
+// readEnding is readEnds without the start, which can be as large as the ending.
+func (e stored) readEnding() (*Ending, error) {
+	table, err := e.store.archive.Table(e.file(archive.Record))
+	if err != nil {
+		return nil, e.decode(archive.Record, nil, err, nil)
+	}
+	defer table.Close()
+	return e.endingOf(table)
+}
+
+func (e stored) endingOf(table *archive.Table) (*Ending, error) {
+	ending := new(Ending)
+	if err := e.readItem(table, table.Len()-1, ending); err != nil {
+		return nil, err
+	}
 	if found := uint64(ending.GetLayout()); found > recordLayout {
-		return nil, nil, &disk.VersionError{Path: e.path(archive.Record), Found: found, Newest: recordLayout}
+		return nil, &disk.VersionError{Path: e.path(archive.Record), Found: found, Newest: recordLayout}
 	}
 	if ending.GetAfter() == nil {
-		return nil, nil, e.damaged(archive.Record, errors.New("it does not end with a checkpoint"))
+		return nil, e.damaged(archive.Record, errors.New("it does not end with a checkpoint"))
 	}
-	err := read(0, first)
-	return first.GetBefore(), ending, err
+	return ending, nil
+}
+
+func (e stored) readItem(record *archive.Table, position uint64, into proto.Message) error {
+	e.from = record
+	value, _, err := record.Get(archive.PositionKey(position))
+	return e.decode(archive.Record, value, err, into)
 }
 
 // Checkpoints returns the state before and after a stored epoch. It may read earlier epochs' records.

@@ -73,7 +73,7 @@ func (s *Store) CheckEnd(after *pb.Checkpoint) error {
 
 // End returns the checkpoint after a stored epoch without its unchanged rows, which is enough for Trace.
 func (s *Store) End(number uint64) (*pb.Checkpoint, error) {
-	_, ending, err := stored{store: s, number: number}.readEnds()
+	ending, err := stored{store: s, number: number}.readEnding()
 	return ending.GetAfter(), err
 }
 
@@ -85,7 +85,7 @@ func (s *Store) Trace(end *pb.Checkpoint, first uint64, ensure Ensure) error {
 		e := stored{store: s, number: number, summary: new(pb.Epoch)}
 		var after *pb.Checkpoint
 		err := ensure(e.file(archive.Record), func(table *archive.Table) error {
-			_, ending, err := e.endsOf(table)
+			ending, err := e.endingOf(table)
 			after = ending.GetAfter()
 			if err == nil && !leadsOn(after) {
 				return e.ofAnotherHistory(archive.Record)
