@@ -93,7 +93,7 @@ func (s *Store) planEnding(before, after *pb.Checkpoint) (ending *Ending, whole 
 	}
 	// A record that starts whole depends on no other, so a bad one before it stops nothing.
 	_, last, err := previous.readEnds()
-	if usable := err == nil && sameEnd(last.GetAfter(), before); !usable || last.GetReplayRows()+ending.GetReplayRows() >= rows(before) {
+	if usable := err == nil && SameEnd(last.GetAfter(), before); !usable || last.GetReplayRows()+ending.GetReplayRows() >= rows(before) {
 		return ending, true, nil
 	}
 	ending.ReplayRows += last.GetReplayRows()

@@ -49,8 +49,8 @@ type Ensure func(archive.File, archive.Check) error
 // endsAt reports whether the summary is that of the epoch which led to a checkpoint.
 func (e stored) endsAt(after *pb.Checkpoint) bool { return e.mark() == markBefore(after) }
 
-// sameEnd compares two checkpoints, either of which may be an ending's and so lack rows.
-func sameEnd(a, b *pb.Checkpoint) bool {
+// SameEnd compares two checkpoints, either of which may be an ending's and so lack rows.
+func SameEnd(a, b *pb.Checkpoint) bool {
 	return a.GetIndex() == b.GetIndex() && a.GetStamp() == b.GetStamp() &&
 		bytes.Equal(a.GetPreviousHash(), b.GetPreviousHash()) && bytes.Equal(a.GetFactsHash(), b.GetFactsHash())
 }
@@ -65,7 +65,7 @@ func (s *Store) CheckEnd(after *pb.Checkpoint) error {
 		return e.ofAnotherHistory(archive.Index)
 	}
 	end, err := s.End(e.number)
-	if err == nil && !sameEnd(end, after) {
+	if err == nil && !SameEnd(end, after) {
 		return e.ofAnotherHistory(archive.Record)
 	}
 	return err
@@ -80,26 +80,13 @@ func (s *Store) End(number uint64) (*pb.Checkpoint, error) {
 // Trace goes back from a trusted checkpoint to epoch first, and has each file checked against those that have passed.
 // So the file that fails is the one at fault, and another copy of it can be tried.
 func (s *Store) Trace(end *pb.Checkpoint, first uint64, ensure Ensure) error {
-	leadsOn := func(after *pb.Checkpoint) bool { return sameEnd(after, end) }
+	leadsOn := func(after *pb.Checkpoint) bool { return SameEnd(after, end) }
 	for number := end.GetEpoch() - 1; number >= max(first, 1); number-- {
-		e := stored{store: s, number: number, summary: new(pb.Epoch)}
-		var after *pb.Checkpoint
-		err := ensure(e.file(archive.Record), func(table *archive.Table) error {
-			ending, err := e.endingOf(table)
-			after = ending.GetAfter()
-			if err == nil && !leadsOn(after) {
-				return e.ofAnotherHistory(archive.Record)
-			}
-			return err
-		})
+		link, err := s.readLink(number, leadsOn, ensure)
 		if err != nil {
 			return err
 		}
-		facts, err := e.traceRest(after, ensure)
-		if err != nil {
-			return err
-		}
-		leadsOn = func(before *pb.Checkpoint) bool { return s.chains(before, facts, after) }
+		leadsOn = link.Follows
 	}
 	return nil
 }

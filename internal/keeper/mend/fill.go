@@ -169,7 +169,10 @@ func (m *Mender) copyMissing(ctx context.Context, from *donors, first, last uint
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(fillStreams)
 	for number := first; number <= last && groupCtx.Err() == nil; number++ {
-		group.Go(func() error { return m.copyEpoch(groupCtx, from, number, number >= firstOpenings) })
+		group.Go(func() error {
+			defer from.chain.settle(number)
+			return m.copyEpoch(groupCtx, from, number, number >= firstOpenings)
+		})
 	}
 	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
 		return err
@@ -199,6 +202,7 @@ func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, wit
 		}
 		withOpenings = withOpenings && err == nil // they are checked against the record
 	}
+	m.addLink(ctx, from, number, true)
 	return m.moveFilled(ctx, from, number)
 }
 

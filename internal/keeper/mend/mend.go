@@ -148,6 +148,8 @@ type donors struct {
 	yields bool
 	// checked has the openings and proofs that were checked against their records as they came.
 	checked sync.Map
+	// chain is nil unless the epochs are checked as they come.
+	chain *chain
 
 	mu  sync.Mutex
 	ids []uint64

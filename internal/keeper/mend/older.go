@@ -145,13 +145,16 @@ func (m *Mender) liveInOrder(order []uint64) []uint64 {
 func (m *Mender) copyRun(ctx context.Context, from *donors, first, last uint64) (reached uint64, _ error) {
 	defer m.moveFailure.Store(nil)
 	// The trace asks again for whatever is missing, and so finds the epoch of any other failure.
-	if err := diskFailure(m.copyMissing(ctx, from, first, last)); err != nil {
+	if err := diskFailure(m.copyChained(ctx, from, first, last)); err != nil {
 		return last, err
 	}
 	from.end = from.snapshot
 	end, err := m.anchor(last)
 	if err != nil {
 		return last, err
+	}
+	if from.chain.leadsTo(end) {
+		return first, nil
 	}
 	return m.traceAll(ctx, from, end, first)
 }

@@ -128,6 +128,24 @@ func TestNoForgeryGetsIntoTheOlderEpochs(t *testing.T) {
 	})
 }
 
+func TestFactsThatTwoKeepersShareMustStillChain(t *testing.T) {
+	testmode.Full(t)
+	withArchives(t, func(t *testing.T, a *archives) {
+		for epoch := uint64(2); epoch < settled; epoch++ {
+			forged := a.sound.Clone()
+			get(0, mendtest.Facts.Apply(forged, epoch))
+			a.keepers[1], a.keepers[2] = a.newKeeper(2, forged, new(buckettest.Server)), a.newKeeper(3, forged.Clone(), new(buckettest.Server))
+			k := a.voting(a.emptied(), 0)
+			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+			halt := k.Mender.Run(ctx)
+			stop()
+			if halt == nil && k.Mender.Trouble() == nil {
+				t.Errorf("it finds no fault with the facts of epoch %d", epoch)
+			}
+		}
+	})
+}
+
 func TestDamageThatTwoKeepersShareIsNotCopied(t *testing.T) {
 	withArchives(t, func(t *testing.T, a *archives) {
 		damaged := bytes.Clone(a.file(secondRecord))
