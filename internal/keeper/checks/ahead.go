@@ -127,8 +127,11 @@ func (j *Job) runAhead(ctx context.Context, clock func() time.Duration) error {
 	if ended := ctx.Err(); ended != nil {
 		return ended
 	}
-	j.planner.mu.Lock()
-	defer j.planner.mu.Unlock()
+	j.planner.reports.add(func() { j.keepAhead(checks) })
+	return nil
+}
+
+func (j *Job) keepAhead(checks []vote.Check) {
 	for i, t := range j.tasks {
 		if checks[i].Err != nil {
 			continue
@@ -139,5 +142,4 @@ func (j *Job) runAhead(ctx context.Context, clock func() time.Duration) error {
 			a.right.Set(sample, checks[i].Into.At(sample))
 		}
 	}
-	return nil
 }

@@ -38,9 +38,7 @@ func (j *Job) noteFalseAlarms(claim uint32, done vote.Check) {
 	for sample := range done.Doubted.Within(done.Samples).Each() {
 		accuser := j.view.Accuser(claim, sample)
 		if accuser != 0 && vote.Differ(done.Into, done.Opened, vote.Only(sample)).Empty() {
-			j.planner.mu.Lock()
-			j.epoch.falseAlarms[accuser]++
-			j.planner.mu.Unlock()
+			j.planner.reports.add(func() { j.epoch.falseAlarms[accuser]++ })
 		}
 	}
 }

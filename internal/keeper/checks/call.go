@@ -116,11 +116,7 @@ func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 		return
 	}
 	calls.underWay = true
-	p.config.Submit(command, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		calls.underWay = false
-	})
+	p.submit(command, func() { calls.underWay = false })
 }
 
 // stragglers returns the claims that still seem to get votes, if most of their committees have found them valid. The fewer

@@ -28,7 +28,8 @@ func Slack(sinceSeed time.Duration) time.Duration { return sinceSeed / slackPart
 
 // classPlanner hands out the jobs of one class in one sealed epoch. It has its own queue and its own measure of a sample's time.
 type classPlanner struct {
-	config Config
+	config  Config
+	reports reports
 
 	mu    sync.Mutex
 	epoch *epoch
@@ -164,6 +165,7 @@ func (c *claim) await(samples vote.Samples, now time.Duration) {
 func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew, hasRoom bool) (job *Job, wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.reports.takeIn()
 	e := p.epoch
 	e.countWorkers(now.Checkers)
 	p.listen(view, now)
@@ -200,6 +202,11 @@ func (p *classPlanner) next(view *ledger.View, now Moment, crew *Crew, hasRoom b
 		job = p.takeSpotsAhead(view, now, crew)
 	}
 	return job, max(e.untilSurvey(now.Now), time.Nanosecond)
+}
+
+// submit queues a command for the log. Done runs under the planner's lock, after the command is applied or given up.
+func (p *classPlanner) submit(command *pb.Command, done func()) {
+	p.config.Submit(command, func() { p.reports.add(done) })
 }
 
 // surveyMeanwhile looks at one slice if that is due, and returns how long the next can wait.

@@ -49,11 +49,7 @@ func (p *classPlanner) giveUpIfStuck(view *ledger.View, index uint32, cover cour
 	}
 	c.givingUp = true
 	ruling := &pb.Ruling{Epoch: view.Number(), Claim: index, Keeper: p.config.Keeper, Clean: vote.Samples{}.Append(nil), GivesUp: true}
-	p.config.Submit(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		c.givingUp = false
-	})
+	p.submit(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}, func() { c.givingUp = false })
 }
 
 // canDoNoMore reports whether the keeper that has this cover has said all that it can on the claim.

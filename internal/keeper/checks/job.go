@@ -185,18 +185,20 @@ func (j *Job) Run(ctx context.Context, clock func() time.Duration) (rulings int,
 	}
 	if ended := ctx.Err(); ended != nil {
 		for _, t := range j.tasks {
-			j.finish(t)
+			j.planner.reports.add(func() { j.finish(t) })
 		}
 		return 0, ended
 	}
 	for i, t := range j.tasks {
 		if checks[i].Err != nil {
-			j.noteNoResult(t)
-			j.finish(t)
+			j.planner.reports.add(func() {
+				j.epoch.claims[t.claim].noteNoResult(t.samples)
+				j.finish(t)
+			})
 			continue
 		}
 		ruling := vote.Rule(&pb.Ruling{Epoch: j.view.Number(), Claim: t.claim, Keeper: j.planner.config.Keeper}, checks[i].Samples, &right[i], checks[i].Opened)
-		j.planner.config.Submit(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}, func() { j.finish(t) })
+		j.planner.submit(&pb.Command{Kind: &pb.Command_Ruling{Ruling: ruling}}, func() { j.finish(t) })
 		rulings++
 	}
 	return rulings, err
@@ -223,31 +225,27 @@ func (j *Job) compute(ctx context.Context, clock func() time.Duration, checks []
 }
 
 // noteNoResult leaves samples due after their first failure, which may have come from a busy moment.
-func (j *Job) noteNoResult(t task) {
-	j.planner.mu.Lock()
-	defer j.planner.mu.Unlock()
-	c := &j.epoch.claims[t.claim]
-	c.noResult = c.noResult.Union(t.samples.Within(c.failed))
-	c.failed = c.failed.Union(t.samples)
+func (c *claim) noteNoResult(samples vote.Samples) {
+	c.noResult = c.noResult.Union(samples.Within(c.failed))
+	c.failed = c.failed.Union(samples)
 }
 
 func (j *Job) noteTime(took time.Duration, samples int) {
-	width := j.epoch.checker.Width()
+	e, width := j.epoch, j.epoch.checker.Width()
 	samples = (samples + width - 1) / width * width
 	each := max(took/time.Duration(samples), 1)
-	j.planner.mu.Lock()
-	defer j.planner.mu.Unlock()
-	j.epoch.timed.add(took, samples)
-	if e := j.epoch; e.sampleTime == 0 {
-		e.sampleTime = each
-	} else {
-		e.sampleTime += (each - e.sampleTime) / smoothing
-	}
+	j.planner.reports.add(func() {
+		e.timed.add(took, samples)
+		if e.sampleTime == 0 {
+			e.sampleTime = each
+		} else {
+			e.sampleTime += (each - e.sampleTime) / smoothing
+		}
+	})
 }
 
+// finish is reported once a task's ruling is no longer under way.
 func (j *Job) finish(t task) {
-	j.planner.mu.Lock()
-	defer j.planner.mu.Unlock()
 	c := &j.epoch.claims[t.claim]
 	c.running = c.running.Without(t.samples)
 	j.epoch.rulings.underWay--

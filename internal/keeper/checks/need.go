@@ -28,6 +28,7 @@ func (p *Planner) noteCoresNeeded() {
 	var cores float64
 	for _, class := range p.classes {
 		class.mu.Lock()
+		class.reports.takeIn()
 		cores += class.epoch.coresASecond * class.epoch.timed.usualSampleTime().Seconds()
 		class.mu.Unlock()
 	}

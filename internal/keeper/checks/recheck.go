@@ -184,9 +184,7 @@ func (j *Job) testEngines(ctx context.Context) error {
 	check := vote.Check{Host: brief.Host, Score: brief.Score, Samples: t.samples, Doubted: t.samples, Into: new(vote.Outputs)}
 	_, _ = j.run(ctx, []vote.Check{check}) // a sample with no result outvotes nothing
 	if ctx.Err() != nil {
-		j.planner.mu.Lock()
-		defer j.planner.mu.Unlock()
-		j.epoch.findings = append(j.epoch.findings, t)
+		j.planner.reports.add(func() { j.epoch.findings = append(j.epoch.findings, t) })
 	}
 	return ctx.Err()
 }
