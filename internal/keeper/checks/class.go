@@ -20,7 +20,7 @@ const (
 	// One part in slackParts of the time since the seed is a delay that no verdict notices.
 	slackParts = 128
 	// With much in the queue, nothing that a survey finds could begin soon. It then waits for one part in backlogParts of that work.
-	backlogParts, longestBacklogGap = 16, time.Second
+	backlogParts, longestBacklogGap = 4, time.Second
 )
 
 // Slack returns how long a keeper may put off a survey or a batch, to have fewer of them. journal/slack.md has the gain.

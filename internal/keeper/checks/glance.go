@@ -10,11 +10,11 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// For most of its time a claim only waits for its opening, or for more votes. A glance shows that at a small part of the cost of a look.
+// For most of its time a claim only waits for its opening, or for the votes of either committee. A glance shows that at a small part of the cost of a look.
 
 // waiting is what a survey needs of a claim that has nothing due.
 type waiting struct {
-	// looked is the glance before the last look. It is of use only if nothingDue is set.
+	// looked is the glance before the last look. It is of use only if nothingDue is set, which leaves out what a second committee can cover.
 	looked     court.Glance
 	nothingDue bool
 	// uncovered is how many samples were uncovered at that look.
@@ -40,10 +40,13 @@ func (e *epoch) stillWaits(view *ledger.View, w *waiting, glance court.Glance, n
 		return false
 	case !w.opened:
 		return true
-	case view.Phase() != pb.Phase_PHASE_VALIDATION || glance.Votes == committee.Slots:
+	case view.Phase() != pb.Phase_PHASE_VALIDATION || glance.Votes == committee.Slots && !w.called:
 		return false
 	}
 	e.noteVotes(w, glance.Votes, now)
+	if w.called {
+		return e.inHeadStart(w, now)
+	}
 	leastUncovered := int(w.uncovered) - vote.Window*int(glance.Votes-w.looked.Votes)
 	return !e.fewAreLeft(leastUncovered) && !e.awaitsNoVotes(w)
 }

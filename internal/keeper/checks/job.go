@@ -73,8 +73,12 @@ func (p *classPlanner) takeJob(view *ledger.View, now time.Duration, crew *Crew)
 			break
 		}
 		c := &e.claims[head.claim]
+		// Only now is it worth foreseeing the reach anew.
+		if head.kind != called {
+			e.foreseeReach(view, head.claim, head.samples)
+		}
 		// Votes that queue for this keeper, or are yet to come, will cover these samples. The next survey finds those that are left.
-		if head.kind >= called && (now < e.busyUntil || e.inHeadStart(&c.waiting, now)) {
+		if head.kind < called || now < e.busyUntil || e.inHeadStart(&c.waiting, now) {
 			head.samples = head.samples.Without(c.reach)
 		}
 		if head.samples.Empty() {

@@ -149,7 +149,7 @@ func (p *classPlanner) look(view *ledger.View, now Moment, index uint32) (final 
 		p.follow(view, now, index, cover)
 		p.giveUpIfStuck(view, index, cover)
 	}
-	c.looked, c.nothingDue = glance, c.due.samples.Empty() && cover.Disputed.Empty() && !cover.Called && !c.stuck
+	c.looked, c.nothingDue = glance, c.due.samples.Without(c.reach).Empty() && cover.Disputed.Empty() && !c.stuck
 	return cover.Final
 }
 
@@ -176,8 +176,8 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	if samples.Empty() {
 		return
 	}
-	if c.called && !samples.Without(e.spot).Without(c.reach).Empty() {
-		e.foreseeReach(view, index)
+	if c.reachAt == 0 {
+		e.foreseeReach(view, index, samples)
 	}
 	own, left := p.share(view, now.Live, index, cover, samples, waited)
 	t := task{claim: index, kind: newcomer, due: uint8(due.Len())}

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/ledger"
+	"kestrelgrid.example/assay/vote"
 )
 
 // A few slow validators keep every claim's tally moving long after the rest have voted, though they will never close its gap.
@@ -84,11 +85,11 @@ func (e *epoch) awaitsNoVotes(w *waiting) bool {
 	return e.turnout.ebbing && 2*int(w.votes) > committee.Slots || e.quietForLong(w)
 }
 
-// foreseeReach works out which samples a called claim's second committee can cover, if the turnout has risen since it last did.
-// With 70% of the weight that leaves keepers seven times as many as with 75%.
-func (e *epoch) foreseeReach(view *ledger.View, index uint32) {
+// foreseeReach works out which samples a called claim's second committee can cover, if some that are due seem out of its reach and
+// the turnout has risen since it last did. With 70% of the weight that leaves keepers seven times as many as with 75%.
+func (e *epoch) foreseeReach(view *ledger.View, index uint32, due vote.Samples) {
 	c := &e.claims[index]
-	if c.reachAt > 0 && e.votes-c.reachAt <= e.votes/reachParts {
+	if !c.called || due.Without(e.spot).Without(c.reach).Empty() || c.reachAt > 0 && e.votes-c.reachAt <= e.votes/reachParts {
 		return
 	}
 	c.reach, c.reachAt = view.SecondReach(index), e.votes
