@@ -17,8 +17,10 @@ const (
 	callDelay = 500 * time.Millisecond
 	// secondCheckers is how many slots of a second committee check each listed sample.
 	secondCheckers = committee.SecondSlots * vote.SecondWindow / puzzle.Samples
-	// The first call waits no longer once the claims that still get votes are one for every stragglerShare that do not.
+	// A call waits no longer once the claims that could yet join it are one for every stragglerShare that it has.
 	stragglerShare = 10
+	// However few claims a call has, its ballots take keepers about this part of the time that the first round took.
+	leastRoundDivisor = 8
 )
 
 // timedJobs sums the jobs that a keeper has run in an epoch.
@@ -66,8 +68,10 @@ type calls struct {
 	// gaps are those of the last survey, and voting the claims that it found still getting votes.
 	gaps   []gap
 	voting []uint32
-	// called counts the claims that any keeper has called.
-	called int
+	// unopened counts those that it found unopened.
+	unopened int
+	// begun is set once any keeper has called a claim.
+	begun bool
 	// gatheringSince is when a call last happened, or was not worth making.
 	gatheringSince time.Duration
 	// underWay is set while this keeper's call is being logged.
@@ -85,7 +89,8 @@ func (p *classPlanner) noteGap(view *ledger.View, now Moment, index uint32, cove
 	cover.Disputed = vote.Samples{} // the gap is what stays once a false alarm is over
 	share, _ := p.share(view, now.Live, index, cover, listed, 0)
 	own := share.Within(cover.Wanted).Without(c.running).Without(c.ahead.computed())
-	if !own.Empty() {
+	// All keepers name the same claims, or the first would leave the next too small a quota.
+	if !listed.Empty() {
 		p.epoch.calls.gaps = append(p.epoch.calls.gaps, gap{index, uint8(own.Len()), uint8(cover.Invalid)})
 	}
 }
@@ -103,7 +108,12 @@ func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 		calls.gatheringSince = now.Now
 		return
 	}
-	votesAreIn := calls.called == 0 && len(calls.voting)*stragglerShare <= len(calls.gaps)
+	// The first call does not wait for claims that may never be opened.
+	toCome := len(calls.voting)
+	if calls.begun {
+		toCome += calls.unopened
+	}
+	votesAreIn := toCome*stragglerShare <= len(calls.gaps)
 	if !votesAreIn && now.Now-calls.gatheringSince < firstRound/2 {
 		return
 	}
@@ -130,7 +140,7 @@ func (p *classPlanner) stragglers(view *ledger.View) []uint32 {
 
 // worthCalling returns all the claims that a second committee could cover, or none. Validators begin with the lowest claim and keepers with the
 // highest, so they share the work by their true speeds. A sample costs validators 64 times what it costs a keeper, so the call must spare the keeper
-// as long as the first round took.
+// as large a part of the first round's time as it has of the claims.
 func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration) (claims []uint32) {
 	spare := e.spareVotes(counts)
 	if spare < 0 || float64(e.usualInvalid()) > spare {
@@ -142,7 +152,7 @@ func (e *epoch) worthCalling(counts *pb.Counts, firstRound time.Duration) (claim
 			claims, spared = append(claims, g.claim), spared+int(g.own)
 		}
 	}
-	if e.timeFor(spared) < max(firstRound, callDelay) {
+	if e.timeFor(spared) < max(firstRound*time.Duration(len(claims))/time.Duration(e.voted), firstRound/leastRoundDivisor, callDelay) {
 		return nil
 	}
 	return claims

@@ -49,8 +49,10 @@ func (p *classPlanner) listen(view *ledger.View, now Moment) {
 }
 
 // stalled reports whether keepers should stop waiting for a claim's first committee.
+// One that has missed the call does not wait for a silence, which second votes would put off.
 func (e *epoch) stalled(c *claim, cover court.Cover) bool {
-	return cover.ToCome == 0 || cover.Called || e.fewAreLeft(cover.Uncovered.Without(e.spot).Len()) || e.quietForLong(&c.waiting)
+	return cover.ToCome == 0 || cover.Called || e.fewAreLeft(cover.Uncovered.Without(e.spot).Len()) || e.quietForLong(&c.waiting) ||
+		e.calls.begun && e.awaitsNoVotes(&c.waiting)
 }
 
 func (e *epoch) fewAreLeft(uncovered int) bool { return uncovered <= max(fewSamples, e.allowance) }

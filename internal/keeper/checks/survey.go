@@ -77,7 +77,7 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 	e, s := p.epoch, &p.epoch.survey
 	if s.looked == 0 {
 		s.idleAt, s.unprepared, s.listed, s.pressing = view.Index(), 0, 0, false
-		e.calls.gaps, e.calls.voting = e.calls.gaps[:0], e.calls.voting[:0]
+		e.calls.gaps, e.calls.voting, e.calls.unopened = e.calls.gaps[:0], e.calls.voting[:0], 0
 	}
 	s.effort, s.movedAt = 0, now.Now
 	for s.effort < claimsASlice && s.looked < len(e.pending) {
@@ -97,7 +97,10 @@ func (p *classPlanner) surveySome(view *ledger.View, now Moment) {
 			if w.votes < committee.Slots && !e.awaitsNoVotes(w) {
 				e.calls.voting = append(e.calls.voting, index)
 			}
-		} else if index >= e.nextAhead {
+			continue
+		}
+		e.calls.unopened++
+		if index >= e.nextAhead {
 			s.unprepared++
 		}
 	}
@@ -168,7 +171,8 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 	switch {
 	case cover.Called && !c.called:
 		c.called, c.calledAt, c.listed = true, now.Now, c.uncovered
-		e.calls.called, e.calls.gatheringSince = e.calls.called+1, now.Now
+		// The call may have taken those that this survey has found so far.
+		e.calls.begun, e.calls.gatheringSince, e.calls.gaps = true, now.Now, e.calls.gaps[:0]
 	case cover.Callable && e.doubted(view, index, cover.Disputed).Empty() && (cover.ToCome == 0 || e.awaitsNoVotes(&c.waiting)):
 		p.noteGap(view, now, index, cover, due == cover.Uncovered)
 	}
@@ -180,7 +184,7 @@ func (p *classPlanner) follow(view *ledger.View, now Moment, index uint32, cover
 		e.foreseeReach(view, index, samples)
 	}
 	own, left := p.share(view, now.Live, index, cover, samples, waited)
-	t := task{claim: index, kind: newcomer, due: uint8(due.Len())}
+	t := task{claim: index, kind: newcomer, due: uint8(due.Without(c.reach).Len())}
 	if isKnown {
 		t.kind = knownHost
 	}
