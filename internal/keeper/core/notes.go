@@ -14,7 +14,7 @@ import (
 // A keeper logs its posts, then its notes, and only then the heartbeat that reaches seal_at. So the snapshot
 // is frozen after the notes of a majority, however long the log takes.
 
-// A keeper has about its own share of the hosts' notes on their way to the log at once, so two rounds have each logged twice.
+// A keeper has about twice its own share of the hosts' notes on their way to the log at once, so one round has each logged twice.
 // A round has at least one megabyte, and at most four.
 const leastNotesARound, mostNotesARound = 8 * protocol.MaxNotes, 32 * protocol.MaxNotes
 
@@ -104,7 +104,8 @@ func (c *Core) LogNotes() {
 // fillRound returns the notes of so many of a pass's first hosts. Each round waits for the log, so it goes by the notes that are wanted, and not by hosts.
 func (n *noting) fillRound(view *ledger.View, p pass) (claims []*pb.Claim, hosts int) {
 	holders, _ := n.holder.Count(view.Summary())
-	notesARound := min(max(holders/len(view.Roster().GetKeepers())+1, leastNotesARound), mostNotesARound)
+	keepers := len(view.Roster().GetKeepers())
+	notesARound := min(max(protocol.KeepersForANote(keepers)*(holders/keepers+1), leastNotesARound), mostNotesARound)
 	for hosts < len(p.hosts) && len(claims) < notesARound {
 		end := min(hosts+max(notesARound-len(claims), protocol.MaxNotes), len(p.hosts))
 		claims = append(claims, n.holder.Best(view, p.sealAt, p.hosts[hosts:end])...)
