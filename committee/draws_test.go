@@ -1,7 +1,6 @@
 package committee
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 )
@@ -36,7 +35,7 @@ func TestEachClassChecksOnlyItself(t *testing.T) {
 		if found, _ := table.Find(table.Row(row).ID); found != row {
 			t.Errorf("row %d is found at %d", row, found)
 		}
-		var had, listed, unsorted []Place
+		var had, listed []Place
 		holding := draws.Holding(table.Seat(row))
 		for claim := range uint32(len(classOf)) {
 			for slot := range uint16(Slots) {
@@ -48,11 +47,7 @@ func TestEachClassChecksOnlyItself(t *testing.T) {
 				listed = append(listed, Place{claim, slot})
 			}
 		}
-		for places := range holding.Batches(new([Slots]Place)) {
-			unsorted = append(unsorted, places...)
-		}
-		slices.SortFunc(unsorted, func(a, b Place) int { return cmp.Or(cmp.Compare(a.Claim, b.Claim), cmp.Compare(a.Slot, b.Slot)) })
-		if !slices.Equal(draws.Places(table.Seat(row), nil), want) || !slices.Equal(unsorted, want) || !slices.Equal(had, want) || !slices.Equal(listed, want) {
+		if !slices.Equal(draws.Places(table.Seat(row), nil), want) || !slices.Equal(had, want) || !slices.Equal(listed, want) {
 			t.Errorf("row %d finds other slots from its seat than the committees give it", row)
 		}
 	}

@@ -36,25 +36,6 @@ func (h Holding) Has(p Place) bool {
 	return h.first <= position[0] && position[0] < h.end
 }
 
-// Batches yields all the seat's places in no useful order, a few at a time, in memory that it uses again.
-// It costs a quarter of what Draw.Places does.
-func (h Holding) Batches(room *[Slots]Place) iter.Seq[[]Place] {
-	return func(yield func([]Place) bool) {
-		const slotBits = 16
-		var keys [Slots]uint64
-		for first := h.first; first < h.end; first += Slots {
-			places := room[:min(Slots, h.end-first)]
-			h.shuffle.places(keys[:len(places)], first, slotBits)
-			for i := range places {
-				places[i] = Place{Claim: h.firstClaim + uint32(keys[i]>>slotBits), Slot: uint16(keys[i])}
-			}
-			if !yield(places) {
-				return
-			}
-		}
-	}
-}
-
 // SlotsOn yields the slots that the seat holds on a claim, in rising order.
 // It costs much less than asking Has for each.
 func (h Holding) SlotsOn(claim uint32) iter.Seq[uint16] {

@@ -100,18 +100,32 @@ func (r *Round) Checks(slot uint16, listed Samples) Samples { return r.windows[s
 // Positions has a bit for each position of a committee of either size.
 type Positions [committee.SecondSlots / 64]uint64
 
+// Has reports whether a position is in the set.
+func (p *Positions) Has(position int) bool { return p[position/64]&(1<<(position%64)) != 0 }
+
+// Add puts a position in the set.
+func (p *Positions) Add(position int) { p[position/64] |= 1 << (position % 64) }
+
 // Checking returns the positions whose windows hold any of some samples.
 func (r *Round) Checking(samples Samples) (positions Positions) {
-	var starts Samples
-	for back := range r.windows[0].Len() {
-		starts = starts.Union(samples.rotate(puzzle.Samples - back))
+	starts, window := samples, r.windows[0].Len()
+	for reach := 1; reach < window; reach *= 2 {
+		starts = starts.Union(starts.rotate(puzzle.Samples - min(reach, window-reach)))
 	}
-	alike := uint(r.Size() / puzzle.Samples)
+	if r.Number == protocol.FirstRound {
+		return Positions{starts.low, starts.high}
+	}
 	for start := range starts.Each() {
-		first := uint(start) * alike
-		positions[first/64] |= (1<<alike - 1) << (first % 64)
+		const alike = 1<<secondSlotsASample - 1
+		first := uint(start) * secondSlotsASample
+		positions[first/64] |= alike << (first % 64)
 	}
 	return positions
+}
+
+// Held returns, for each row of the weight table, how many of its slots are at marked positions. Marks has the words of each claim's in turn.
+func (r *Round) Held(table *committee.Table, marks []uint64) []uint64 {
+	return r.Count(table, marks, r.positions)
 }
 
 // CoveredBy is Covered for a committee's votes as the record keeps them.

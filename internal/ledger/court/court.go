@@ -17,6 +17,9 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
+// validatorsAWorker is how many validators make a piece of work worth handing to another core.
+const validatorsAWorker = 256
+
 // Claim is an item of the sealed list.
 type Claim struct {
 	Host  protocol.Key

@@ -3,7 +3,6 @@ package court
 import (
 	"cmp"
 
-	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/support/parallel"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -39,75 +38,58 @@ func (s *View) dueOf(claim, round uint32) due {
 	return voteWelcome
 }
 
-// marks says what came of the duties of 64 positions. One with neither bit answers for nothing, and one with both voted valid over a wrong sample.
-type marks struct{ done, missed uint64 }
-
-// roundMarks has the marks of all committees of a round, in order of claim and position. A validator's slots
-// are on claims far apart, and each costs one look here, where the claim's own votes are three pointers away.
-type roundMarks struct {
-	round *vote.Round
-	words []marks
-}
-
-func (s *View) marksOf(round *vote.Round) roundMarks {
+// addDuties counts each validator's slots of a round. It goes by claim, since a validator's slots are on claims far apart.
+func (s *View) addDuties(conduct []Conduct, round *vote.Round) {
 	const claimsAWorker = 1024
 	each := round.Size() / 64
-	words := make([]marks, len(s.claims)*each)
+	done, missed := make([]uint64, len(s.claims)*each), make([]uint64, len(s.claims)*each)
 	parallel.Runs(len(s.claims), claimsAWorker, func(from, to int) {
 		for claim := from; claim < to; claim++ {
-			s.markDuties(words[claim*each:][:each], uint32(claim), round)
+			s.markDuties(done[claim*each:][:each], missed[claim*each:][:each], uint32(claim), round)
 		}
 	})
-	return roundMarks{round, words}
+	byRow := [][]uint64{done, missed}
+	parallel.Runs(len(byRow), 1, func(i, _ int) { byRow[i] = round.Held(s.table, byRow[i]) })
+	for row := range conduct {
+		conduct[row].SlotsDone += byRow[0][row]
+		conduct[row].SlotsOwed += byRow[0][row] + byRow[1][row]
+	}
 }
 
-// markDuties fills in the marks of one committee.
-func (s *View) markDuties(words []marks, claim uint32, round *vote.Round) {
+// markDuties marks the positions of a committee that are owed, as either done or missed.
+func (s *View) markDuties(done, missed []uint64, claim uint32, round *vote.Round) {
 	due := s.dueOf(claim, round.Number)
-	if due == nothingDue {
+	if due != voteDue && due != voteWelcome {
 		return
 	}
 	votes, listed := s.panel(claim, round.Number)
-	valid := votes.validWords(&everyPosition)
-	if due == honestyDue {
-		overWrong := round.Checking(listed.Within(vote.Only(int(s.status(claim).wrongSample))))
-		for i := range words {
-			words[i] = marks{overWrong[i] & valid[i], overWrong[i] & valid[i]}
+	asked, valid, late := round.Checking(listed), votes.validWords(&everyPosition), s.paidLate(claim, round)
+	for i := range done {
+		done[i] = asked[i] & (valid[i] | late[i])
+		if due == voteDue {
+			missed[i] = asked[i] &^ done[i]
 		}
+	}
+}
+
+// addWrongVotes notes who voted valid over a false claim's wrong sample in a round.
+func (s *View) addWrongVotes(conduct []Conduct, claim uint32, round *vote.Round) {
+	votes, listed := s.panel(claim, round.Number)
+	valid, wrong := votes.validWords(&everyPosition), round.Checking(listed.Within(vote.Only(int(s.status(claim).wrongSample))))
+	for i := range wrong {
+		wrong[i] &= valid[i]
+	}
+	if wrong == (vote.Positions{}) {
 		return
 	}
-	asked, late := round.Checking(listed), s.paidLate(claim, round)
-	for i := range words {
-		words[i].done = asked[i] & (valid[i] | late[i])
-		if due == voteDue {
-			words[i].missed = asked[i] &^ words[i].done
+	for slot, row := range round.Committee(s.table, int(claim)) {
+		c := &conduct[row]
+		if wrong.Has(round.Position(uint16(slot))) { // guard: backed-false-claim
+			if !s.burnsBonds(claim) {
+				c.WrongVotes++
+			} else if !c.Backed || claim < c.BackedClaim {
+				c.Backed, c.BackedClaim = true, claim
+			}
 		}
-	}
-}
-
-// assessVotes counts some of a validator's slots, and finds the lowest false claim that it backed.
-func (s *View) assessVotes(c *Conduct, all roundMarks, places []committee.Place) {
-	var allDone, allMissed uint64
-	for _, place := range places {
-		at := uint(place.Claim)*uint(all.round.Size()) + uint(all.round.Position(place.Slot))
-		word := all.words[at/64]
-		done, missed := word.done>>(at%64)&1, word.missed>>(at%64)&1
-		if done&missed == 0 {
-			allDone, allMissed = allDone+done, allMissed+missed
-			continue
-		}
-		s.noteWrongVote(c, place.Claim)
-	}
-	c.SlotsDone += allDone
-	c.SlotsOwed += allDone + allMissed
-}
-
-// noteWrongVote takes a valid vote over a false claim's wrong sample.
-func (s *View) noteWrongVote(c *Conduct, claim uint32) {
-	switch {
-	case !s.burnsBonds(claim):
-		c.WrongVotes++
-	case !c.Backed || claim < c.BackedClaim: // guard: backed-false-claim
-		c.Backed, c.BackedClaim = true, claim
 	}
 }

@@ -1,13 +1,6 @@
 package court
 
-import (
-	"kestrelgrid.example/assay/committee"
-	"kestrelgrid.example/assay/internal/support/parallel"
-	"kestrelgrid.example/assay/vote"
-)
-
-// validatorsAWorker is how many validators make a piece of work worth handing to another core.
-const validatorsAWorker = 256
+import "kestrelgrid.example/assay/vote"
 
 // Judgement is all that a settlement needs of a court.
 type Judgement struct {
@@ -50,18 +43,26 @@ func (s *View) AwaitsVotes() bool {
 // Judgement returns how each claim has ended, and what each validator did. All claims must be closed.
 func (s *View) Judgement() Judgement {
 	j := Judgement{Ends: make([]End, len(s.claims)), Conduct: make([]Conduct, s.table.Len())}
-	for claim := range j.Ends {
-		j.Ends[claim] = s.endOf(uint32(claim))
-	}
-	rounds := []roundMarks{s.marksOf(s.rounds[0])}
+	rounds := s.rounds[:1]
 	if s.counts().GetCalled() > 0 {
-		rounds = append(rounds, s.marksOf(s.rounds[1]))
+		rounds = s.rounds[:]
 	}
-	parallel.Runs(len(j.Conduct), validatorsAWorker, func(from, to int) {
-		for row := from; row < to; row++ {
-			j.Conduct[row] = s.conductOf(row, rounds)
+	for claim := range uint32(len(j.Ends)) {
+		j.Ends[claim] = s.endOf(claim)
+		for _, round := range rounds {
+			if s.status(claim).ruledFalse && s.dueOf(claim, round.Number) == honestyDue {
+				s.addWrongVotes(j.Conduct, claim, round)
+			}
 		}
-	})
+	}
+	for _, round := range rounds {
+		s.addDuties(j.Conduct, round)
+	}
+	if s.Epoch.GetDutiesExcused() {
+		for row := range j.Conduct {
+			j.Conduct[row].SlotsOwed = j.Conduct[row].SlotsDone
+		}
+	}
 	return j
 }
 
@@ -86,17 +87,4 @@ func (s *View) endOf(claim uint32) End {
 // burnsBonds reports whether a false claim's wrong sample is bonded.
 func (s *View) burnsBonds(claim uint32) bool {
 	return vote.Bonded(s.ClassOf(claim)).Has(int(s.status(claim).wrongSample))
-}
-
-func (s *View) conductOf(row int, rounds []roundMarks) (c Conduct) {
-	var room [committee.Slots]committee.Place
-	for _, all := range rounds {
-		for places := range all.round.Holding(s.table.Seat(row)).Batches(&room) {
-			s.assessVotes(&c, all, places)
-		}
-	}
-	if s.Epoch.GetDutiesExcused() {
-		c.SlotsOwed = c.SlotsDone
-	}
-	return c
 }

@@ -108,8 +108,7 @@ func (s *View) paidLate(claim uint32, round *vote.Round) (paid vote.Positions) {
 		late = s.late[claim].held[:]
 	}
 	for slot := range late.each() {
-		position := round.Position(slot)
-		paid[position/64] |= 1 << (position % 64)
+		paid.Add(round.Position(slot))
 	}
 	return paid
 }
