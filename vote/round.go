@@ -8,7 +8,6 @@ package vote
 
 import (
 	"bytes"
-	"math/bits"
 	"slices"
 
 	"kestrelgrid.example/assay/committee"
@@ -146,33 +145,7 @@ func Covered(valid []uint64, listed, spot Samples) Samples {
 	if len(valid)*64 == committee.Slots {
 		return coveredByFirst(Samples{valid[0], valid[1]}).Within(listed)
 	}
-	var covered Samples
-	for sample := range listed.Each() {
-		if secondVotesOn(valid, sample) >= SecondNeed {
-			covered = covered.Union(Only(sample))
-		}
-	}
-	return covered
-}
-
-// SecondThinnest is Thinnest for a second committee. From counts in the samples at which slots' windows begin, as SecondStart does.
-func SecondThinnest(valid []uint64, among Samples) (from, lacking int) {
-	for sample := range among.Each() {
-		if lacks := SecondNeed - secondVotesOn(valid, sample); lacks > lacking {
-			from, lacking = (sample+puzzle.Samples-SecondWindow+1)%puzzle.Samples, lacks
-		}
-	}
-	return from, lacking
-}
-
-// SecondStart returns the sample at which the window of a second committee's position begins.
-func SecondStart(position uint16) uint16 { return position / secondSlotsASample }
-
-func secondVotesOn(valid []uint64, sample int) int {
-	from := (sample + puzzle.Samples - SecondWindow + 1) % puzzle.Samples * secondSlotsASample
-	const words = committee.SecondSlots / 64
-	word, shift := uint(from)/64, uint(from)%64
-	return bits.OnesCount64(valid[word]>>shift | valid[(word+1)%words]<<(64-shift))
+	return countSecond(valid).covered().Within(listed)
 }
 
 // coveredByFirst counts, for all samples at once, the slots that have not voted valid.

@@ -1,13 +1,44 @@
 package vote_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"pgregory.net/rapid"
 
 	"kestrelgrid.example/assay/committee"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
+
+func TestASecondCommitteesThinnestSampleIsThatOfAPlainCount(t *testing.T) {
+	eachRound(t, func(t *testing.T, rng *rand.Rand, _ *vote.Round) {
+		for range 50 {
+			var valid vote.Positions
+			var votes [puzzle.Samples]int
+			turnout := 1.1 * rng.Float64()
+			for position := range committee.SecondSlots {
+				if rng.Float64() < turnout {
+					valid.Add(position)
+					for n := range vote.SecondWindow {
+						votes[(int(vote.SecondStart(uint16(position)))+n)%puzzle.Samples]++
+					}
+				}
+			}
+			among, list := someSamples(rng)
+			var wantFrom, wantLacking int
+			for _, sample := range list {
+				if lacks := vote.SecondNeed - votes[sample]; lacks > wantLacking {
+					wantFrom, wantLacking = (sample+puzzle.Samples-vote.SecondWindow+1)%puzzle.Samples, lacks
+				}
+			}
+			if from, lacking := vote.SecondThinnest(valid[:], among); from != wantFrom || lacking != wantLacking {
+				t.Fatalf("the windows from %d lack %d, and not those from %d %d", wantFrom, wantLacking, from, lacking)
+			}
+			wantSamples(t, "covered", vote.Covered(valid[:], among, vote.Samples{}), func(s int) bool { return among.Has(s) && votes[s] >= vote.SecondNeed })
+		}
+	})
+}
 
 func TestTheThinnestSampleIsCoveredByExactlyTheVotesThatItLacks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -22,3 +22,18 @@ func BenchmarkSecondTags(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*step), "ns/tag")
 }
+
+func BenchmarkSecondCover(b *testing.B) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	var valid [256][committee.SecondSlots / 64]uint64
+	var listed [len(valid)]vote.Samples
+	for i := range valid {
+		for word := range valid[i] {
+			valid[i][word] = rng.Uint64() | rng.Uint64()
+		}
+		listed[i] = vote.Covered([]uint64{rng.Uint64() | rng.Uint64(), rng.Uint64() | rng.Uint64()}, vote.All(), vote.Spot()).Complement()
+	}
+	for i := 0; b.Loop(); i = (i + 1) % len(valid) {
+		vote.Covered(valid[i][:], listed[i], vote.Spot())
+	}
+}
