@@ -86,21 +86,24 @@ func Offline(t *Table, seed []byte) *Draw {
 // Committee returns the table row that holds each of the claim's slots, in
 // slot order. It panics if the claim is out of range or no class of the table has
 // the draw's stretch.
-func (d *Draw) Committee(t *Table, claim int) []uint32 {
+func (d *Draw) Committee(t *Table, claim int) []uint32 { return d.appendCommittee(nil, t, claim) }
+
+func (d *Draw) appendCommittee(to []uint32, t *Table, claim int) []uint32 {
 	claim -= int(d.firstClaim)
 	class := t.stretchAt(Seat{d.offset, d.total})
 	if uint64(claim) >= d.shuffle.claims || class == nil {
 		panic(fmt.Sprintf("committee: claim %d on total weight %d is not in a draw of %d claims on %d",
 			claim, t.Total(), d.shuffle.claims, d.total))
 	}
-	rows := make([]uint32, d.shuffle.slots)
+	to = append(to, make([]uint32, d.shuffle.slots)...)
+	rows := to[len(to)-int(d.shuffle.slots):]
 	var buffer [Slots]uint64
 	for first := 0; first < len(rows); first += Slots {
 		positions := buffer[:min(Slots, len(rows)-first)]
 		d.shuffle.positions(positions, uint64(claim), uint64(first))
 		d.holders(class, positions, rows[first:])
 	}
-	return rows
+	return to
 }
 
 // holders fills rows with the row that holds each position.

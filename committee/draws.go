@@ -7,13 +7,16 @@ type Draws []*Draw
 var noDraw Draw
 
 // Committee is Draw.Committee in the claim's class. It returns nil if that has no committees.
-func (all Draws) Committee(t *Table, claim int) []uint32 {
+func (all Draws) Committee(t *Table, claim int) []uint32 { return all.AppendCommittee(nil, t, claim) }
+
+// AppendCommittee is Committee for a caller that has room for it.
+func (all Draws) AppendCommittee(to []uint32, t *Table, claim int) []uint32 {
 	for _, d := range all {
 		if uint64(claim-int(d.firstClaim)) < d.shuffle.claims {
-			return d.Committee(t, claim)
+			return d.appendCommittee(to, t, claim)
 		}
 	}
-	return nil
+	return to
 }
 
 // Places is Draw.Places in the seat's class.

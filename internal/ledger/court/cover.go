@@ -3,6 +3,7 @@ package court
 import (
 	"slices"
 
+	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
 )
@@ -71,14 +72,17 @@ func (c *Court) Glance(claim uint32) Glance {
 
 // SecondReach returns the samples that a called claim's second committee can cover, if only those vote who have done so before.
 func (s *View) SecondReach(claim uint32) vote.Samples {
-	round := s.rounds[1]
-	votes := make([]byte, round.Size())
-	for slot, row := range round.Committee(s.table, int(claim)) {
-		if s.present.has(row) {
-			votes[slot] = protocol.SlotValid
-		}
+	round, by := s.rounds[1], s.coveringOf(claim)
+	var room [committee.SecondSlots]uint32
+	var valid vote.Positions
+	for slot, row := range round.AppendCommittee(room[:0], s.table, int(claim)) {
+		position := uint(round.Position(uint16(slot)))
+		valid[position/64] |= s.present.bit(row) << (position % 64)
 	}
-	return round.CoveredBy(round.WithoutIdle(votes, s.classes[s.claims[claim].class].GetIdleSlots()), vote.All(), s.coveringOf(claim).spot)
+	for i := range valid {
+		valid[i] &= by.Word(i)
+	}
+	return vote.Covered(valid[:], vote.All(), by.spot)
 }
 
 // Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.

@@ -65,7 +65,9 @@ func newFlags(count int) flags { return make(flags, count/64+1) }
 
 func (f flags) add(n uint32) { f[n/64].Or(1 << (n % 64)) }
 
-func (f flags) has(n uint32) bool { return f[n/64].Load()&(1<<(n%64)) != 0 }
+func (f flags) has(n uint32) bool { return f.bit(n) == 1 }
+
+func (f flags) bit(n uint32) uint64 { return f[n/64].Load() >> (n % 64) & 1 }
 
 // panel is one committee's votes, by position. A vote is valid if its claim is marked and it is not invalid.
 // So Apply sets a bit of invalid before either of the others, and readers look at it after them.
