@@ -195,7 +195,6 @@ func (s *View) Count(ballots []*Ballot, held bool) []Answer {
 	}
 	s.markTheRest(fresh)
 	for n, b := range fresh {
-		s.fetchCast(b)
 		s.noteVotes(b)
 		answers[from[n]] = s.logBallot(b, s.countVotes(b), held)
 	}

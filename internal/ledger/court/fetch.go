@@ -12,15 +12,6 @@ import (
 // A ballot's votes are on claims far apart, so in a large epoch each misses the processor's caches.
 // These functions ask for what will be needed next, so that the misses overlap. journal/counting.md has the gains.
 
-func (c *Court) fetchCast(b *Ballot) {
-	if !b.plain {
-		return
-	}
-	for _, v := range b.read {
-		prefetch.Of(&c.castOn(v.claim(), b.round.Number)[0])
-	}
-}
-
 // fetchBrief asks for what a claim's brief is made of.
 func (c *Court) fetchBrief(claim, round uint32) {
 	prefetch.Of(&c.dockets[claim])

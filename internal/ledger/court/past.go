@@ -1,7 +1,7 @@
 package court
 
 import (
-	"sync/atomic"
+	"iter"
 
 	"kestrelgrid.example/assay/internal/support/undo"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -18,31 +18,42 @@ func (s *View) noteVotes(b *Ballot) {
 	if s.votingClosed(b.round.Number) {
 		return
 	}
-	type word struct {
-		cell   *atomic.Uint64
-		before uint64
-	}
-	words := make([]word, 0, len(b.read))
-	for i, v := range b.read {
-		if b.fates[i] != pb.Fate_FATE_COUNTED {
-			continue
+	round, fresh := b.round.Number, b.read
+	// As a rule no slot has voted, and the note is the ballot's own list.
+	if !b.plain || s.anyCast(fresh, round) {
+		fresh = nil
+		for i, v := range b.read {
+			if b.fates[i] == pb.Fate_FATE_COUNTED && !s.castOn(v.claim(), round).has(v.position()) {
+				fresh = append(fresh, v)
+			}
 		}
-		cell := &s.castOn(v.claim(), b.round.Number)[v.position()/64]
-		words = append(words, word{cell, cell.Load()})
 	}
-	s.changes.NoteAll(len(b.read), func(yield func(any, any) bool) {
-		for _, w := range words {
-			if !yield(w.cell, w.before) {
+	s.changes.NoteAll(len(b.read), s.bitsOf(fresh, round))
+}
+
+// anyCast has no branch for each vote, so that their misses of the cache overlap.
+func (c *Court) anyCast(votes []readVote, round uint32) bool {
+	var cast uint64
+	for _, v := range votes {
+		cast |= c.castOn(v.claim(), round)[v.position()/64].Load() >> (v.position() % 64)
+	}
+	return cast&1 == 1
+}
+
+func (c *Court) bitsOf(votes []readVote, round uint32) iter.Seq2[any, any] {
+	return func(yield func(any, any) bool) {
+		for _, v := range votes {
+			if !yield(&c.castOn(v.claim(), round)[v.position()/64], undo.Bits(1)<<(v.position()%64)) {
 				return
 			}
 		}
-	})
+	}
 }
 
 func (s bitSet) asIn(past *undo.Past) bitSet {
 	then := make(bitSet, len(s))
 	for i := range s {
-		then[i].Store(undo.Load(past, &s[i]))
+		then[i].Store(undo.LoadBits(past, &s[i]))
 	}
 	return then
 }

@@ -50,6 +50,10 @@ func (l *Log) NoteAll(cells int, before iter.Seq2[any, any]) {
 	l.now.cells += cells
 }
 
+// Bits, as a noted value, are some of a word that are about to be set, and are not yet. Such a word
+// must lose no bit, have no other notes, and be read by LoadBits. The writer then need not keep its value.
+type Bits uint64
+
 // End ends a step. Their numbers must rise.
 func (l *Log) End(step uint64) {
 	l.mu.Lock()
@@ -96,6 +100,17 @@ func Load[T any](p *Past, cell interface{ Load() T }) T {
 	return now
 }
 
+// LoadBits is Load for a word whose notes are Bits.
+func LoadBits(p *Past, word *atomic.Uint64) uint64 {
+	now := word.Load()
+	if p == nil {
+		return now
+	}
+	noted, _ := p.valueOf(word)
+	later, _ := noted.(Bits)
+	return now &^ uint64(later)
+}
+
 func (p *Past) valueOf(wanted any) (value any, changed bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -108,8 +123,10 @@ func (p *Past) valueOf(wanted any) (value any, changed bool) {
 
 func (p *Past) take(n *note) {
 	for cell, value := range n.before {
-		if _, known := p.values[cell]; !known {
+		if earlier, known := p.values[cell]; !known {
 			p.values[cell] = value
+		} else if bits, areBits := earlier.(Bits); areBits {
+			p.values[cell] = bits | value.(Bits)
 		}
 		p.cells++
 	}

@@ -26,3 +26,18 @@ func TestALogShowsTheStepsThatItHasRoomFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordLosesAllBitsThatWereNotedLater(t *testing.T) {
+	log, word := NewLog(10), new(atomic.Uint64)
+	for step := range uint64(4) {
+		log.Note(word, Bits(1)<<step)
+		word.Or(1 << step)
+		log.End(step + 1)
+	}
+	log.Note(word, Bits(1)<<4) // it is not set yet
+	for step := range uint64(5) {
+		if got := LoadBits(log.After(step), word); got != 1<<step-1 {
+			t.Errorf("after step %d the word is %b", step, got)
+		}
+	}
+}
