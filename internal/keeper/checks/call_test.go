@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -72,6 +73,20 @@ func TestCommitteesThatAreMuchFasterGetAllClaimsInOneCall(t *testing.T) {
 	w.runTo(w.now + 100*ms)
 	if 10*w.counts().GetCalled() < 9*hosts || 50*(w.counts().GetCalled()+w.counts().GetAccepted()) < 49*hosts {
 		t.Errorf("after %v, the first call left many claims out: {%v}", w.now, w.counts())
+	}
+}
+
+func TestABacklogOfSpotSamplesPutsNoCallOff(t *testing.T) {
+	testmode.Full(t)
+	const hosts, silent = 100, 25
+	w := newModuleWorld(t, 4, hosts)
+	// The spot samples alone take each keeper 10 s.
+	w.sampleTime = 200 * ms
+	w.open(w.Hosts)
+	w.vote(w.Hosts[silent:], protocol.FirstRound, time.Second, 2*time.Second)
+	w.runTo(2500 * ms)
+	if 10*w.counts().GetCalled() < 9*hosts {
+		t.Errorf("half a second after the last vote, few claims were called: {%v}", w.counts())
 	}
 }
 
@@ -245,6 +260,67 @@ func TestFreeKeepersTakeOverWhileSecondVotesPourIn(t *testing.T) {
 	takesOver := func(r run) bool { return r.kind >= takenOver && from+20*ms < r.at }
 	if !slices.ContainsFunc(w.ran, takesOver) {
 		t.Errorf("no sample was taken over among the votes: {%v}", w.counts())
+	}
+}
+
+// afterTheFirstCall returns a world in which a quarter of the hosts are silent, and the first so many have opened and been called.
+func afterTheFirstCall(t *testing.T, hosts, opened int, sampleTime time.Duration) *world {
+	testmode.Full(t)
+	w := newWorld(t, 4, equalWeights(hosts), 0)
+	w.sampleTime = sampleTime
+	w.asOnAModule()
+	w.open(w.Hosts[:opened])
+	w.vote(w.Hosts[hosts/4:], protocol.FirstRound, time.Second, 2*time.Second)
+	for w.counts().GetCalled() == 0 && w.now < 5*time.Second {
+		w.step()
+	}
+	w.runTo(w.now + 100*ms)
+	return w
+}
+
+// By the first round's time, second committees would take as long as the keepers. But that round was mostly a wait.
+func TestQuickKeepersCallAllClaimsToo(t *testing.T) {
+	const hosts = 200
+	w := afterTheFirstCall(t, hosts, hosts, 3*ms/2)
+	if 10*w.counts().GetCalled() < 9*hosts {
+		t.Errorf("after %v, the first call left many claims out: {%v}", w.now, w.counts())
+	}
+}
+
+func TestIdleKeepersGiveSecondCommitteesAHeadStartAndThenComeFromTheOtherEnd(t *testing.T) {
+	const hosts, sampleTime = 200, 4 * ms
+	// All samples of all claims take the four keepers this long.
+	const allSamples = hosts * puzzle.Samples * sampleTime / 4
+	w := afterTheFirstCall(t, hosts, hosts, sampleTime)
+	calledAt := w.now
+	w.runTo(calledAt + allSamples/headStartDivisor)
+	raced := slices.DeleteFunc(w.ran, func(r run) bool { return r.kind != called })
+	if len(raced) == 0 || raced[0].at < calledAt+time.Second || raced[len(raced)/2].claim < hosts*3/4 {
+		t.Errorf("after a call at %v, keepers ran %+v", calledAt, raced)
+	}
+}
+
+func TestManyClaimsThatMissTheCallGetOneOfTheirOwn(t *testing.T) {
+	const hosts, late = 200, 20
+	w := afterTheFirstCall(t, hosts, hosts-late, 4*ms)
+	w.open(w.Hosts[hosts-late:])
+	// Any other call would wait for half of the first round's time.
+	w.runTo(w.now + 600*ms)
+	if w.counts().GetCalled()+w.counts().GetAccepted() < hosts {
+		t.Errorf("after %v: {%v}", w.now, w.counts())
+	}
+}
+
+func TestOneClaimThatMissesTheCallIsRunWhileSecondVotesPourIn(t *testing.T) {
+	const hosts = 200
+	w := afterTheFirstCall(t, hosts, hosts-1, 2*ms)
+	w.runTo(w.now + 300*ms)
+	late, end := w.Hosts[hosts-1], w.now+200*ms
+	w.vote(w.Hosts[hosts/4:], protocol.SecondRound, w.now, end)
+	w.open([]*ledgertest.Host{late})
+	w.runTo(end)
+	if claim := w.Open().Standing(late.Public()).GetClaimIndex(); !w.Open().Cover(claim, 1).Final || w.counts().GetCalled() == hosts {
+		t.Errorf("after %v it has %+v: {%v}", w.now, w.Open().Cover(claim, 1), w.counts())
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
-	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -57,15 +56,10 @@ type outcome struct {
 }
 
 func (d day) play(t testing.TB, hosts int) (o outcome) {
-	n := ledgertest.New(t, ledgertest.Config{Keepers: 6, Weights: equalWeights(hosts), Module: wasmtest.Mix(), Tune: func(p *pb.Params) { p.ValidationMs = 600_000 }})
-	n.Unsigned = true
-	for _, h := range n.Hosts {
-		h.Claim(score, score)
-	}
-	w, random := worldAfterSeal(t, n), rand.New(rand.NewPCG(1, 1))
+	w, random := newModuleWorld(t, 6, hosts), rand.New(rand.NewPCG(1, 1))
 	scale := 100_000 / time.Duration(hosts)
 	w.sampleTime, w.logDelay = d.unit*scale/8, 200*ms
-	n.OnEntry = func(entry *pb.Entry) {
+	w.OnEntry = func(entry *pb.Entry) {
 		for _, k := range w.keepers {
 			k.freeAt = max(k.freeAt, w.now) + timeToTakeIn(entry)*scale/8
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/assay/internal/support/testmode"
 	"kestrelgrid.example/assay/protocol"
@@ -20,10 +21,8 @@ func TestGlancesChangeNoJob(t *testing.T) {
 		w.vote(w.Hosts[:voters], protocol.FirstRound, 50*ms, 600*ms)
 		for w.now < 3000*ms {
 			w.step()
-			for _, k := range w.keepers {
-				for i := 0; !glances && i < len(k.classes[0].epoch.claims); i++ {
-					k.classes[0].epoch.claims[i].nothingDue = false
-				}
+			if !glances {
+				w.forgetLooks()
 			}
 		}
 		return w.ran
@@ -35,5 +34,32 @@ func TestGlancesChangeNoJob(t *testing.T) {
 				t.Errorf("keepers ran %d tasks, and their twins %d; want the same ones, and more than the spot checks", len(got), len(want))
 			}
 		})
+	}
+}
+
+func TestGlancesAtCalledClaimsChangeNoJob(t *testing.T) {
+	const hosts = 100
+	play := func(glances bool) []run {
+		w := afterTheFirstCall(t, hosts, hosts, 4*ms)
+		w.vote(w.Hosts[hosts/4:], protocol.SecondRound, w.now+200*ms, w.now+500*ms)
+		for w.counts().GetAccepted() < hosts && w.now < 5*time.Second {
+			w.step()
+			if !glances {
+				w.forgetLooks()
+			}
+		}
+		return w.ran
+	}
+	if got, want := play(true), play(false); !slices.Equal(got, want) {
+		t.Errorf("keepers ran %d tasks, and their twins %d; want the same ones", len(got), len(want))
+	}
+}
+
+// forgetLooks has the next surveys look at every claim.
+func (w *world) forgetLooks() {
+	for _, k := range w.keepers {
+		for i := range k.classes[0].epoch.claims {
+			k.classes[0].epoch.claims[i].nothingDue = false
+		}
 	}
 }

@@ -248,6 +248,31 @@ func TestSamplesAreDueAgainIfTheirJobEndsOrTheirRulingIsLost(t *testing.T) {
 	}
 }
 
+func TestAJobAndItsRulingEndDuringASurvey(t *testing.T) {
+	w := newWorld(t, 1, equalWeights(1), 0)
+	w.Log(w.Hosts[0].OpeningCommand())
+	job, _ := w.next(w.keepers[0])
+	w.keepers[0].hung = true
+	job.planner.mu.Lock()
+	defer job.planner.mu.Unlock()
+	if rulings, err := job.Run(t.Context(), func() time.Duration { return 0 }); rulings != 1 {
+		t.Fatal(err)
+	}
+	w.runTo(2 * w.logDelay)
+}
+
+// Keepers of all versions must rank each other alike.
+func TestAffinityIsAsInVersion7(t *testing.T) {
+	var want uint64
+	for _, part := range [...]uint64{7, 99_999, 3, 5, 0} {
+		want = (want ^ part) * 0x9e3779b97f4a7c15
+		want ^= want >> 32
+	}
+	if got := affinity(stripeHash(7, 99_999, 3), 5); got != want {
+		t.Errorf("it is %x, want %x", got, want)
+	}
+}
+
 func TestAPlannerWithNoOpenedClaimToFollowWaitsForTheNextEntry(t *testing.T) {
 	w := newWorld(t, 1, equalWeights(2), 0)
 	wantIdle := func(idle bool) {

@@ -99,7 +99,7 @@ func (e *epoch) rulingsAreSlow(now time.Duration) bool {
 // rank returns how many live keepers that are able come before this one, for an owner's stripe of a claim
 // or, with owner 0, for its dispute. Every keeper ranks them alike.
 func (p *classPlanner) rank(view *ledger.View, live []uint64, index uint32, owner uint64, able func(keeper uint64) bool) (rank int) {
-	stripe := mix(mix(mix(0, view.Number()), uint64(index)), owner)
+	stripe := stripeHash(view.Number(), index, owner)
 	own := affinity(stripe, p.config.Keeper)
 	for _, k := range view.Roster().GetKeepers() {
 		if other := k.GetId(); affinity(stripe, other) > own && slices.Contains(live, other) && able(other) {
@@ -111,6 +111,10 @@ func (p *classPlanner) rank(view *ledger.View, live []uint64, index uint32, owne
 
 // affinity is a rendezvous hash. For one stripe, no two keepers' values are equal.
 func affinity(stripe, keeper uint64) uint64 { return mix(mix(stripe, keeper), 0) }
+
+func stripeHash(epoch uint64, claim uint32, owner uint64) uint64 {
+	return mix(mix(mix(0, epoch), uint64(claim)), owner)
+}
 
 func mix(h, part uint64) uint64 {
 	h = (h ^ part) * 0x9e3779b97f4a7c15

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/assay/internal/ledger/ledgertest"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
+	"kestrelgrid.example/assay/puzzle/wasm/wasmtest"
 	"kestrelgrid.example/assay/vote"
 )
 
@@ -69,6 +70,19 @@ func newWorld(t *testing.T, keepers int, weights []uint64, fakes int) *world {
 		claims = append(claims, h.ClaimCommand(h.Work(score, done)))
 	}
 	n.Log(claims...)
+	return worldAfterSeal(t, n)
+}
+
+// newModuleWorld is newWorld on a module, with equal hosts and a window of ten minutes.
+func newModuleWorld(t testing.TB, keepers, hosts int) *world {
+	ledgertest.Since(t, protocol.Version7)
+	n := ledgertest.New(t, ledgertest.Config{
+		Keepers: keepers, Weights: equalWeights(hosts), Module: wasmtest.Mix(), Tune: func(p *pb.Params) { p.ValidationMs = 600_000 },
+	})
+	n.Unsigned = true
+	for _, h := range n.Hosts {
+		h.Claim(score, score)
+	}
 	return worldAfterSeal(t, n)
 }
 
