@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// callDelay is about how long it takes for a call to reach validators and their ballots to come back.
+	// callDelay is about how long it takes for a call to reach validators and their ballots to come back. No call spares less.
 	callDelay = 500 * time.Millisecond
 	// secondCheckers is how many slots of a second committee check each listed sample.
 	secondCheckers = committee.SecondSlots * vote.SecondWindow / puzzle.Samples
@@ -96,7 +96,7 @@ func (p *classPlanner) noteGap(view *ledger.View, now Moment, index uint32, cove
 }
 
 // callSecondCommittees gathers the claims that are worth it into few calls. Each call wakes every host, and costs
-// keepers a ballot from each. journal/calls-at-once.md has the figures.
+// keepers a ballot from each. journal/call-all-or-none.md has the figures.
 func (p *classPlanner) callSecondCommittees(view *ledger.View, now Moment) {
 	e, calls := p.epoch, &p.epoch.calls
 	if calls.underWay || e.voted == 0 {

@@ -73,7 +73,7 @@ func (e *epoch) quietForLong(c *waiting) bool {
 }
 
 // inHeadStart reports whether even an idle keeper leaves a claim to its second committee, as it could gain little by racing that.
-// The head start shrinks as claims become final, and ends with the longest wait.
+// The head start shrinks as claims become final, and ends where CoresNeeded has keepers begin.
 func (e *epoch) inHeadStart(w *waiting, now time.Duration) bool {
-	return w.called && now-w.calledAt < e.headStart && e.listened-w.openedSeen < e.window/longestWaitDivisor
+	return w.called && now-w.calledAt < e.headStart && e.listened < e.window/longestWaitDivisor
 }

@@ -60,7 +60,7 @@ type survey struct {
 	hasEnded  bool
 	queued    []task
 	unhurried int
-	// listed sums that of the claims that it has kept.
+	// listed counts the samples that were listed for second committees, of the claims that it has kept.
 	listed int
 	// idleAt and unprepared become the epoch's.
 	idleAt     uint64

@@ -47,8 +47,11 @@ func (e *epoch) followTurnout(view *ledger.View, now Moment) {
 		mark = t.marks[len(t.marks)-1]
 	}
 	isStale := mark.slotsVoted != e.counted.GetSlotsVoted()
-	isNeeded := isStale && t.ebbing && e.survey.looked == 0 && e.untilSurvey(now.Now) <= 0
-	if !isNeeded && now.Now-mark.at < leastSurveyGap+max(Slack(round), time.Duration(e.part.Claims)*leastGapAClaim) {
+	gap := time.Duration(e.part.Claims) * leastGapAClaim
+	if surveyNeedsIt := isStale && t.ebbing && e.survey.looked == 0 && e.untilSurvey(now.Now) <= 0; !surveyNeedsIt {
+		gap = leastSurveyGap + max(gap, Slack(round))
+	}
+	if now.Now-mark.at < gap {
 		return
 	}
 	if isStale {
