@@ -321,7 +321,7 @@ func (s *View) restsOnRecord(b *Ballot) bool {
 	d.briefs = d.briefs[:0]
 	for from := 0; from < len(b.fates); from += votesAStep {
 		places := d.step(b, from)
-		s.fetchBriefs(places, b.round.Number)
+		s.fetchBriefs(places)
 		d.briefs = s.appendBriefs(d.briefs, b, from, places)
 	}
 	return b.hasBriefs(d.briefs)

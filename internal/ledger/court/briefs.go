@@ -27,7 +27,7 @@ const (
 
 // Need returns what a sealed claim needs of its committee in a round.
 func (s *View) Need(claim, round uint32) Need {
-	if round == protocol.SecondRound && !s.PastSecondDeadline && s.isCalled(claim) && !s.summons[claim].ruledFalse.Load() {
+	if round == protocol.SecondRound && !s.PastSecondDeadline && s.called.has(claim) && !s.ruledFalse.has(claim) {
 		return NeedVotes // this spares the usual brief a look at the status
 	}
 	known, openedAt := s.status(claim), s.claims[claim].openedAt.Load()
@@ -48,11 +48,11 @@ func (s *View) Need(claim, round uint32) Need {
 		return NeedNothing
 	case known.ruledFalse:
 		return NeedZeroVotes
-	case openedAt == 0 && s.dockets[claim].Expected:
+	case openedAt == 0 && s.claims[claim].expected:
 		return NeedEarlyVotes
 	case openedAt == 0:
 		return NeedWait
-	case s.dockets[claim].Expected || s.coveringOf(claim).spot.Without(known.byKeepers).Empty():
+	case s.claims[claim].expected || s.coveringOf(claim).spot.Without(known.byKeepers).Empty():
 		return NeedVotes
 	case s.Stamp-openedAt >= s.ValidationMs/spotPatienceDivisor:
 		return NeedVotes

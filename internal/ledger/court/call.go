@@ -47,10 +47,11 @@ func (s *View) PlanCall(call *pb.Call) Change {
 		maps.Copy(next, all)
 		next[keeper] = now
 		s.callers.Store(next)
+		s.lastCallIn.Store(s.Index)
 		for _, claim := range claims[:granted] {
 			second := &secondCommittee{calledAt: s.Stamp, listed: s.listable(claim), cast: &s.secondCast[claim]}
-			s.summons[claim].listed = second.listed
-			s.summons[claim].calledIn.Store(s.Index)
+			s.dockets[claim].listed, s.calledIn[claim] = second.listed, s.Index
+			s.called.add(claim)
 			s.change(claim, func(to *status) { to.second = second })
 			s.counts().Called++
 			s.touch(claim)

@@ -28,11 +28,12 @@ type Claim struct {
 	Expected bool
 }
 
-// docket is the part of a claim that reading a vote touches. It fills one cache line.
+// docket is the part of a claim that reading a vote of either round touches, beside its outputs. It fills one cache line.
 type docket struct {
-	Claim
-	// outputs is written before the claim's openedAt, and read only after that.
-	outputs *vote.Outputs
+	Host  protocol.Key
+	Score uint64
+	// listed is what its second committee is asked for. It is written before the claim is among the called, and read only after that.
+	listed vote.Samples
 	// early is nil if no tag waits for the opening.
 	early atomic.Pointer[earlyTags]
 }
@@ -64,18 +65,21 @@ type Court struct {
 	dockets  []docket
 	claims   []claim
 	statuses []atomic.Pointer[status]
-	// outputs has those of the first opening that was read, and outputsTaken says if one was.
-	outputs      []vote.Outputs
-	outputsTaken []atomic.Bool
+	outputs  outputs
 	// cast has the positions of its first committee that have voted.
 	cast []firstBits
-	// summons and secondCast are for the second round.
-	summons    []summons
+	// secondCast has those of its second.
 	secondCast []secondBits
+	// calledIn is the index of the entry that called it. It is written before the claim is among the called.
+	calledIn []uint64
+	// lastCallIn is the highest of those. It changes before they do.
+	lastCallIn atomic.Uint64
 	// patience and secondPatience are for Apply alone.
 	patience, secondPatience []patience
 	// opened has a claim's bit set after its openedAt.
 	opened flags
+	// called and ruledFalse repeat what each brief of the second round needs of a claim's status. They change just before that does.
+	called, ruledFalse flags
 	// keys has each validator's key for the first round.
 	keys []vote.Key
 	// Like keys, voters is by row of the weight table.
@@ -104,13 +108,14 @@ func New(config Config) *Court {
 		rounds:         [2]*vote.Round{vote.NewRound(config.Epoch, protocol.FirstRound), vote.NewRound(config.Epoch, protocol.SecondRound)},
 		claims:         makeWritten[claim](claims),
 		dockets:        make([]docket, claims),
-		outputs:        make([]vote.Outputs, claims),
-		outputsTaken:   make([]atomic.Bool, claims),
+		outputs:        newOutputs(claims),
 		cast:           makeWritten[firstBits](claims),
 		patience:       slices.Repeat([]patience{mostPatience}, claims),
 		secondPatience: slices.Repeat([]patience{mostPatience}, claims),
 		statuses:       makeWritten[atomic.Pointer[status]](claims),
-		summons:        make([]summons, claims),
+		calledIn:       make([]uint64, claims),
+		called:         newFlags(claims),
+		ruledFalse:     newFlags(claims),
 		secondCast:     make([]secondBits, claims),
 		opened:         newFlags(claims),
 		present:        newFlags(validators),
@@ -120,9 +125,8 @@ func New(config Config) *Court {
 		late:           make([]lateVotes, claims),
 		changes:        undo.NewLog(undoneVotes),
 	}
-	unopened := new(vote.Outputs)
 	for i, sealed := range config.Claims {
-		c.dockets[i].Claim, c.dockets[i].outputs = sealed, unopened
+		c.dockets[i].Host, c.dockets[i].Score, c.claims[i].expected = sealed.Host, sealed.Score, sealed.Expected
 	}
 	for part := range protocol.Parts(config.Epoch.GetSeal()) {
 		for claim := part.FirstClaim; part.Has(claim); claim++ {

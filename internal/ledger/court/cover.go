@@ -87,5 +87,5 @@ func (s *View) SecondReach(claim uint32) vote.Samples {
 
 // Opened returns an opened claim's brief and outputs. The outputs are secret until the epoch is settled.
 func (s *View) Opened(claim uint32) (vote.Brief, *vote.Outputs) {
-	return s.brief(claim, vote.All()), s.dockets[claim].outputs
+	return s.brief(claim, vote.All()), s.outputs.of(claim)
 }

@@ -35,7 +35,7 @@ func (d *desk) step(b *Ballot, from int) []committee.Place {
 // askTag takes the i-th vote of a ballot, for which canMark holds. It does not ask whether that will count, since nearly all do.
 func (d *desk) askTag(c *Court, b *Ballot, i int, p committee.Place) {
 	d.marking = append(d.marking, uint16(i))
-	d.tagger.Add(b.round, &b.key, p, c.listed(p.Claim, b.round.Number), c.dockets[p.Claim].outputs)
+	d.tagger.Add(b.round, &b.key, p, c.listed(p.Claim, b.round.Number), c.outputs.of(p.Claim))
 }
 
 // mark checks the tags that have been asked for, which are all of one ballot, and notes that in it.

@@ -3,7 +3,6 @@ package court
 import (
 	"kestrelgrid.example/assay/committee"
 	"kestrelgrid.example/assay/internal/support/prefetch"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/vote"
@@ -11,14 +10,6 @@ import (
 
 // A ballot's votes are on claims far apart, so in a large epoch each misses the processor's caches.
 // These functions ask for what will be needed next, so that the misses overlap. journal/counting.md has the gains.
-
-// fetchBrief asks for what a claim's brief is made of.
-func (c *Court) fetchBrief(claim, round uint32) {
-	prefetch.Of(&c.dockets[claim])
-	if round == protocol.SecondRound {
-		prefetch.Of(&c.summons[claim])
-	}
-}
 
 // fetchWindow asks for both ends of a slot's window.
 func fetchWindow(outputs *vote.Outputs, first, samples uint) {
@@ -29,30 +20,35 @@ func fetchWindow(outputs *vote.Outputs, first, samples uint) {
 	}
 }
 
-// fetchForMarks asks for the window of each slot of a step, or for the place of its early tag.
-func (c *Court) fetchForMarks(b *Ballot, from int, places []committee.Place) {
-	for n, p := range places {
-		if b.fates[from+n] != pb.Fate_FATE_COUNTED {
+// fetchForVote asks for all that reading a vote on a sealed claim needs, unless that is unopened.
+func (c *Court) fetchForVote(v readVote, round uint32) {
+	prefetch.Of(&c.dockets[v.claim()])
+	switch {
+	case !c.IsOpened(v.claim()):
+	case round == protocol.FirstRound:
+		fetchWindow(c.outputs.of(v.claim()), uint(v.position()), vote.Window)
+	default:
+		fetchWindow(c.outputs.of(v.claim()), uint(vote.SecondStart(v.position())), vote.SecondWindow)
+	}
+}
+
+// fetchEarlyTags asks for the places of those of some first votes.
+func (c *Court) fetchEarlyTags(places []committee.Place) {
+	for _, p := range places {
+		if int(p.Claim) >= len(c.dockets) || c.IsOpened(p.Claim) {
 			continue
 		}
-		switch sealed, position := &c.dockets[p.Claim], b.read[from+n].position(); {
-		case !c.IsOpened(p.Claim):
-			if early := sealed.early.Load(); early != nil && b.round.Number == protocol.FirstRound {
-				prefetch.Of(&early.tags[p.Slot])
-				prefetch.Of(&early.rows[p.Slot])
-			}
-		case b.round.Number == protocol.FirstRound:
-			fetchWindow(sealed.outputs, uint(position), vote.Window)
-		default:
-			fetchWindow(sealed.outputs, uint(vote.SecondStart(position)), vote.SecondWindow)
+		if early := c.dockets[p.Claim].early.Load(); early != nil {
+			prefetch.Of(&early.tags[p.Slot])
+			prefetch.Of(&early.rows[p.Slot])
 		}
 	}
 }
 
-func (c *Court) fetchBriefs(places []committee.Place, round uint32) {
+func (c *Court) fetchBriefs(places []committee.Place) {
 	for _, p := range places {
 		if int(p.Claim) < len(c.dockets) {
-			c.fetchBrief(p.Claim, round)
+			prefetch.Of(&c.dockets[p.Claim])
 		}
 	}
 }
@@ -77,7 +73,7 @@ func (c *Court) FetchStatuses(claims []uint32) {
 
 func (c *Court) fetchForBriefs(claims []uint32, round uint32) {
 	for _, claim := range claims {
-		c.fetchBrief(claim, round)
+		prefetch.Of(&c.dockets[claim])
 	}
 	if round == protocol.FirstRound {
 		c.FetchStatuses(claims)

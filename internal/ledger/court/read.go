@@ -48,11 +48,7 @@ func (v readVote) oneIfMarked() int { return int(v|v>>1) % 2 }
 // ReadOpening takes the outputs of a sealed claim's valid opening.
 func (s *View) ReadOpening(claim uint32, outputs []byte) *Opening {
 	o := s.NewOpening(claim, outputs)
-	// Side by side they take few pages, which makes each vote's look at them cheaper.
-	if !s.outputsTaken[claim].Swap(true) {
-		s.outputs[claim] = *o.outputs
-		o.outputs = &s.outputs[claim]
-	}
+	o.outputs = s.outputs.keep(claim, o.outputs)
 	s.markEarlyTags(o, positions{math.MaxUint64, math.MaxUint64})
 	return o
 }
@@ -70,12 +66,13 @@ func (s *View) ReadBallot(posted *pb.Ballot, row int32) (*Ballot, error) {
 	for from := 0; from < len(b.fates); from += votesAStep {
 		places := d.step(b, from)
 		s.judgeBySeal(b, from, places)
-		s.fetchForMarks(b, from, places)
-		d.briefs = s.appendBriefs(d.briefs, b, from, places)
-		if b.round.Number == protocol.SecondRound {
+		if b.round.Number == protocol.FirstRound {
+			s.fetchEarlyTags(places)
+		} else {
 			called, haveSamples := s.areCalled(b.round, places)
 			allCalled, b.plain = allCalled && called, b.plain && haveSamples
 		}
+		d.briefs = s.appendBriefs(d.briefs, b, from, places)
 		s.markAhead(d, b, from, places)
 	}
 	b.rightBriefs = allCalled && b.hasBriefs(d.briefs)
@@ -88,8 +85,8 @@ func (s *View) judgeBySeal(b *Ballot, from int, places []committee.Place) {
 		i, fate := from+n, s.fateBySeal(b, p)
 		b.fates[i] = fate
 		if fate != pb.Fate_FATE_NO_SUCH_CLAIM {
-			s.fetchBrief(p.Claim, b.round.Number)
 			b.read[i] = readVote(p.Claim)<<claimShift | readVote(b.round.Position(p.Slot))<<positionShift
+			s.fetchForVote(b.read[i], b.round.Number)
 		}
 		if fate != pb.Fate_FATE_COUNTED || b.tag(i) == (vote.Tag{}) {
 			b.plain = false
@@ -133,7 +130,7 @@ func (c *Court) canMark(claim, round uint32) bool {
 	if round == protocol.FirstRound {
 		return c.IsOpened(claim)
 	}
-	return c.isCalled(claim)
+	return c.called.has(claim)
 }
 
 // fateBySeal judges a ballot's vote on a place as far as the seal alone can.

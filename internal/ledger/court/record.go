@@ -43,5 +43,5 @@ func (s *View) finding(index uint32, known *status) *pb.Finding {
 	if !known.ruledFalse {
 		return nil
 	}
-	return &pb.Finding{Claim: index, Sample: uint32(known.wrongSample), OpenedOutput: s.dockets[index].outputs.At(int(known.wrongSample))}
+	return &pb.Finding{Claim: index, Sample: uint32(known.wrongSample), OpenedOutput: s.outputs.of(index).At(int(known.wrongSample))}
 }

@@ -19,6 +19,8 @@ type claim struct {
 	// class is its place among the court's classes. small is set if that has no committees.
 	class uint8
 	small bool
+	// expected is that of its Claim.
+	expected bool
 }
 
 // status is the rest of what is known of a claim. It is replaced whole.
@@ -42,24 +44,12 @@ type secondCommittee struct {
 	invalid, lateValid secondBits
 }
 
-// summons repeats what each brief and vote of the second round needs of a claim's status, which is three pointers away.
-// It changes just before the status does.
-type summons struct {
-	// listed is written before calledIn, and read only after it.
-	listed vote.Samples
-	// calledIn is the index of the entry that called the claim, or 0.
-	calledIn   atomic.Uint64
-	ruledFalse atomic.Bool
-}
-
-func (c *Court) isCalled(claim uint32) bool { return c.summons[claim].calledIn.Load() != 0 }
-
 // listedBy returns the samples for which a claim was called by an entry, or before it.
 func (c *Court) listedBy(claim uint32, index uint64) vote.Samples {
-	if calledIn := c.summons[claim].calledIn.Load(); calledIn == 0 || calledIn > index {
+	if !c.called.has(claim) || c.lastCallIn.Load() > index && c.calledIn[claim] > index {
 		return vote.Samples{}
 	}
-	return c.summons[claim].listed
+	return c.dockets[claim].listed
 }
 
 // untouched is the status of a claim to which nothing has happened.
@@ -81,13 +71,13 @@ func (c *Court) change(claim uint32, edit func(*status)) {
 func (c *Court) setStatus(claim uint32, s *status) {
 	c.changes.Note(&c.statuses[claim], c.statuses[claim].Load())
 	if s.ruledFalse {
-		c.summons[claim].ruledFalse.Store(true)
+		c.ruledFalse.add(claim)
 	}
 	c.statuses[claim].Store(s)
 }
 
 func (c *Court) open(claim uint32, outputs *vote.Outputs, stamp int64) {
-	c.dockets[claim].outputs = outputs
+	c.outputs.set(claim, outputs)
 	c.changes.Note(&c.claims[claim].openedAt, int64(0))
 	c.claims[claim].openedAt.Store(stamp) // guard: opening-time
 	c.opened.add(claim)
