@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -107,8 +108,27 @@ func (i index) follow(key []byte, record *pb.HostRecord, missing error) error {
 	if err := i.get(key, record, missing); err != nil {
 		return err
 	}
-	dangling := i.damaged(archive.Index, errors.New("it points to a host that it does not hold"))
-	return i.get(textKey(sectionHosts, record.GetKey()), record, dangling)
+	return i.get(textKey(sectionHosts, record.GetKey()), record, i.dangling())
+}
+
+func (i index) dangling() error {
+	return i.damaged(archive.Index, errors.New("it points to a host that it does not hold"))
+}
+
+// hostRecords reads many rows, or returns what missing gives for the place of the first that the index lacks.
+func (i index) hostRecords(keys [][]byte, missing func(place int) error) ([]*pb.HostRecord, error) {
+	records := make([]*pb.HostRecord, len(keys))
+	err := i.table.GetEach(keys, func(place int, value []byte) error {
+		records[place] = new(pb.HostRecord)
+		return i.decode(archive.Index, value, nil, records[place])
+	})
+	if err != nil {
+		return nil, i.decode(archive.Index, nil, err, nil)
+	}
+	if place := slices.Index(records, nil); place >= 0 {
+		return nil, missing(place)
+	}
+	return records, nil
 }
 
 // message is a pointer to a generated message type.
@@ -164,15 +184,23 @@ func (e stored) Host(host string) (*pb.HostRecord, error) {
 	})
 }
 
-func (e stored) Claimants(claims []uint32) ([]*pb.HostRecord, error) {
-	hosts := make([]*pb.HostRecord, len(claims))
-	return hosts, e.read(func(i index) (err error) {
-		for n := 0; n < len(claims) && err == nil; n++ {
-			hosts[n] = new(pb.HostRecord)
-			err = i.follow(numberKey(sectionClaims, uint64(claims[n])), hosts[n], NoClaim(e.number, claims[n]))
+func (e stored) Claimants(claims []uint32) (hosts []*pb.HostRecord, _ error) {
+	keys := make([][]byte, len(claims))
+	for n, claim := range claims {
+		keys[n] = numberKey(sectionClaims, uint64(claim))
+	}
+	err := e.read(func(i index) error {
+		pointers, err := i.hostRecords(keys, func(n int) error { return NoClaim(e.number, claims[n]) })
+		if err != nil {
+			return err
 		}
+		for n, pointer := range pointers {
+			keys[n] = textKey(sectionHosts, pointer.GetKey())
+		}
+		hosts, err = i.hostRecords(keys, func(int) error { return i.dangling() })
 		return err
 	})
+	return hosts, err
 }
 
 func (e stored) Hosts(from []byte, limit int) ([]*pb.HostRecord, error) {

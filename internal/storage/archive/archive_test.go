@@ -140,6 +140,30 @@ func TestLookUpsAndScansFindExactlyWhatWasWritten(t *testing.T) {
 	}
 }
 
+func TestManyLookUpsAtOnceFindWhatEachFindsAlone(t *testing.T) {
+	const rows = 500
+	a, random := must(Open(must(disk.OS(t.TempDir())))), rand.New(rand.NewPCG(1, 1))
+	check(t, sample(1, rows, blockBytes/8).write(a, 1))
+	table := must(a.Table(File{1, Index}))
+	defer table.Close()
+	for _, count := range []int{0, 1, 10, 100, 4 * rows} {
+		keys, values := make([][]byte, count), make([][]byte, count)
+		for i := range keys {
+			keys[i] = fmt.Appendf(nil, "host-%05d", random.IntN(3*rows))
+		}
+		check(t, table.GetEach(keys, func(place int, value []byte) error {
+			values[place] = append([]byte("found"), value...)
+			return nil
+		}))
+		for i, key := range keys {
+			want, found, err := table.Get(key)
+			if got, has := bytes.CutPrefix(values[i], []byte("found")); err != nil || has != found || !bytes.Equal(got, want) {
+				t.Fatalf("among %d keys, %s has another value than alone: %v", count, key, err)
+			}
+		}
+	}
+}
+
 func TestAnEpochIsWrittenOnceAndBadRowsStoreNothing(t *testing.T) {
 	d := memdisk.New()
 	a := must(Open(d))

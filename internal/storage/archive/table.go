@@ -122,12 +122,43 @@ func (t *Table) Get(key []byte) (value []byte, found bool, err error) {
 	return nil, false, nil
 }
 
+// GetEach looks up many keys, and reads each block once. It calls use with the place of each key that has a row, in order of key.
+func (t *Table) GetEach(keys [][]byte, use func(place int, value []byte) error) error {
+	left := make([]int, len(keys))
+	for place := range left {
+		left[place] = place
+	}
+	slices.SortFunc(left, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	for len(left) > 0 && t.blockOf(keys[left[0]]) < len(t.blocks) {
+		current := t.blockOf(keys[left[0]])
+		for row, err := range t.Scan(keys[left[0]]) {
+			for ; err == nil && len(left) > 0 && bytes.Compare(keys[left[0]], row.Key) <= 0; left = left[1:] {
+				if bytes.Equal(keys[left[0]], row.Key) {
+					err = use(left[0], row.Value)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			if len(left) == 0 || t.blockOf(keys[left[0]]) != current {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// blockOf returns the place of the first block that ends at or after a key.
+func (t *Table) blockOf(key []byte) int {
+	place, _ := slices.BinarySearchFunc(t.blocks, key, func(b block, key []byte) int { return bytes.Compare(b.lastKey, key) })
+	return place
+}
+
 // Scan yields rows in order, from the first key at or after from. An error is
 // the last thing that it yields.
 func (t *Table) Scan(from []byte) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		first, _ := slices.BinarySearchFunc(t.blocks, from, func(b block, key []byte) int { return bytes.Compare(b.lastKey, key) })
-		for _, b := range t.blocks[first:] {
+		for _, b := range t.blocks[t.blockOf(from):] {
 			if !t.scanBlock(b, from, yield) {
 				return
 			}
