@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/serve/admit"
 	"kestrelgrid.example/assay/internal/support/listen"
+	"kestrelgrid.example/assay/internal/support/socket"
 )
 
 // listener gives each connection a client in the server's memory.
@@ -22,6 +23,7 @@ type listener struct {
 // then waits in the flooder's own buffers, where it costs neither parsing nor refusals.
 type connection struct {
 	net.Conn
+	out     socket.Gatherer
 	client  *admit.Client
 	records units
 	// writing is how long a write of HTTP/2 has waited for room in the socket.
@@ -42,7 +44,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: conn, records: tlsRecords(), uncheckedNotes: newNoteLimiter()}
+	c := &connection{Conn: conn, out: socket.Gatherer{Conn: conn}, records: tlsRecords(), uncheckedNotes: newNoteLimiter()}
 	c.open, c.closed = context.WithCancel(context.Background())
 	c.client = l.memory.Connect(listen.AddressOf(conn.RemoteAddr()), c.hangUp)
 	return c, nil
@@ -64,6 +66,8 @@ func (c *connection) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+func (c *connection) Write(p []byte) (int, error) { return c.out.Write(p) }
 
 // pay charges the client and waits until it is within its share. It reports whether the connection is still open.
 func (c *connection) pay(work time.Duration) bool {

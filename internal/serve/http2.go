@@ -41,6 +41,7 @@ func (c *http2Connection) Read(p []byte) (int, error) {
 func (c *http2Connection) Write(p []byte) (int, error) {
 	c.socket.writing.AwaitClient()
 	defer c.socket.writing.Resume()
+	c.socket.out.Expect(len(p))
 	return c.Conn.Write(p)
 }
 

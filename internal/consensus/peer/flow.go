@@ -108,7 +108,7 @@ func watchFlow(ctx context.Context, m *member, socket net.Conn, q *queue) {
 	for f := new(flow); wake.Tick(ctx, lookGap, nil); {
 		var trip time.Duration
 		if urgent := m.urgent.Load(); urgent != nil {
-			trip = dial.FlowOf(urgent.NetConn()).Trip
+			trip = dial.FlowOf(gathererOf(urgent).Conn).Trip
 		}
 		own := dial.FlowOf(socket)
 		waiting := own.Unsent + q.unwritten.Load() + int64(q.size())

@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"kestrelgrid.example/assay/internal/support/socket"
 )
 
 // bufferBytes gathers small frames into few system calls.
-const bufferBytes = 64 << 10
+const bufferBytes = socket.GatheredBytes
 
 // writeFrame writes a length of 4 big-endian bytes, then the message.
 func writeFrame(out *bufio.Writer, message []byte) error {

@@ -24,6 +24,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/consensus/pki"
 	"kestrelgrid.example/assay/internal/support/dial"
+	"kestrelgrid.example/assay/internal/support/socket"
 )
 
 // Limits on one message. A bulk message may hold a snapshot.
@@ -251,13 +252,16 @@ func (t *Transport) secure(ctx context.Context, m *member, conn net.Conn, protoc
 	defer cancel()
 	config := t.config.Identity.PeerClientConfig(m.id, t.config.KeyOf(m.id))
 	config.NextProtos = []string{protocol}
-	secured := tls.Client(conn, config)
+	secured := tls.Client(&socket.Gatherer{Conn: conn}, config)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = conn.Close()
 		return nil, m.unreachable(err)
 	}
 	return secured, nil
 }
+
+// gathererOf takes a connection that this keeper has dialled.
+func gathererOf(conn *tls.Conn) *socket.Gatherer { return conn.NetConn().(*socket.Gatherer) }
 
 func (m *member) unreachable(reason error) error {
 	return fmt.Errorf("reach %s at %s: %w", pki.KeeperName(m.id), m.address, reason)

@@ -93,9 +93,9 @@ func (t *Transport) stream(m *member, conn *tls.Conn, q *queue) error {
 	context.AfterFunc(ctx, func() { abort(conn) })
 	go func() { fail(t.hearPulses(m, conn)) }()
 	if !q.kind.urgent() {
-		go watchFlow(ctx, m, conn.NetConn(), q)
+		go watchFlow(ctx, m, gathererOf(conn).Conn, q)
 	}
-	out := bufio.NewWriterSize(pacedWriter{ctx, conn, q}, bufferBytes)
+	out := bufio.NewWriterSize(pacedWriter{ctx, gatheredWriter{conn}, q}, bufferBytes)
 	for {
 		select {
 		case <-ctx.Done():
@@ -106,6 +106,14 @@ func (t *Transport) stream(m *member, conn *tls.Conn, q *queue) error {
 			}
 		}
 	}
+}
+
+// gatheredWriter makes one system call for each write.
+type gatheredWriter struct{ conn *tls.Conn }
+
+func (w gatheredWriter) Write(data []byte) (int, error) {
+	gathererOf(w.conn).Expect(len(data))
+	return w.conn.Write(data)
 }
 
 func drain(q *queue, out *bufio.Writer) error {
