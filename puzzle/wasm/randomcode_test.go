@@ -249,7 +249,7 @@ func (f *randomFunction) statements(depth int) (code []byte) {
 		kinds = append(kinds, f.block, f.block, f.block, f.block, f.block)
 	}
 	if f.shaped {
-		kinds = append(kinds, f.neighbours, f.neighbours, f.neighbours, f.longSum, f.strayNaN, f.strayNaN, f.comparison)
+		kinds = append(kinds, f.neighbours, f.neighbours, f.neighbours, f.longSum, f.strayNaN, f.strayNaN, f.comparison, f.quotient, f.rearrangement)
 	}
 	for range min(f.IntN(4)+depth, 3) {
 		code = append(code, pick(f.chance, kinds...)(pick(f.chance, f.types...), max(depth, 0)+1)...)

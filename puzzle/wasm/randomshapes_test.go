@@ -115,3 +115,24 @@ func (f *randomFunction) comparison(valueType byte, _ int) []byte {
 	condition := join(side(), side(), []byte{byte(equal + f.IntN(10))}, slices.Repeat([]byte{0x45}, f.IntN(4)))
 	return join([]byte{0x02, 0x40}, condition, []byte{0x0d, 0}, f.value(valueType, 0), mixIn(valueType), []byte{0x0b})
 }
+
+// quotient hashes what comes of dividing an i32 by a constant.
+func (f *randomFunction) quotient(_ byte, _ int) []byte {
+	divisor := pick(f.chance, 1, 2, 3, 7, -2, -7, 1<<f.IntN(32), 1<<f.IntN(31)+1, 2<<f.IntN(31)-1, 2+f.IntN(1000), 2+f.IntN(1<<31-2))
+	nearMultiple := i32Const(divisor*(int(f.Int32())/divisor)*pick(f.chance, 1, -1, 2) + f.IntN(3) - 1)
+	return join(pick(f.chance, f.value(tI32, 1), nearMultiple), i32Const(divisor), []byte{byte(0x6d + f.IntN(4))}, mixIn(tI32))
+}
+
+// rearrangement hashes a shuffle, which often needs only one of its operands.
+func (f *randomFunction) rearrangement(valueType byte, depth int) []byte {
+	if valueType != tV128 {
+		return f.hash(valueType, depth)
+	}
+	local := f.variable(tV128)
+	code := join(f.value(tV128, 1), []byte{0x22}, local, pick(f.chance, join([]byte{0x20}, local), f.value(tV128, 1)), vector(13))
+	lanes := pick(f.chance, 16, 17, 32)
+	for range 16 {
+		code = append(code, byte(f.IntN(lanes)))
+	}
+	return join(code, mixIn(tV128))
+}

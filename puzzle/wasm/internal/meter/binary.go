@@ -145,12 +145,15 @@ func (w *writer) op(code byte, index uint32) {
 }
 
 // constant writes an i32.const or i64.const of a value below 2^31.
-func (w *writer) constant(code byte, value uint32) {
-	w.op(code, value)
-	if last := &(*w)[len(*w)-1]; *last&lebSign != 0 {
-		*last |= lebMore
-		w.put(0)
+func (w *writer) constant(code byte, value uint32) { w.signed(code, int64(value)) }
+
+// signed writes an i32.const or i64.const of any value of its type.
+func (w *writer) signed(code byte, value int64) {
+	w.put(code)
+	for ; value < -lebSign || value >= lebSign; value >>= 7 {
+		w.put(byte(value) | lebMore)
 	}
+	w.put(byte(value) &^ lebMore)
 }
 
 func (w *writer) sized(bytes []byte) {

@@ -124,17 +124,22 @@ func (b *body) chargeForLength() {
 // their difference, and asks for more fuel if that is below zero.
 func (b *body) spend() {
 	b.spendOrElse()
+	b.refuel()
 	b.op(opGlobalSet, b.fuel)
 	b.put(opEnd)
 }
 
-// spendOrElse is [body.spend] up to where the new fuel is on the operand stack, in the second arm of an if.
+// spendOrElse is [body.spend] up to the second arm of an if, which must refuel.
 // After an if, wazero has the registers as the first arm leaves them, so that one must not be the call.
 func (b *body) spendOrElse() {
 	b.put(opI64Sub)
 	b.op(opGlobalSet, b.fuel)
 	b.op(opGlobalGet, b.fuel)
 	b.put(opI64Const, 0, opI64GeS, opIf, typeNone, opElse)
+}
+
+// refuel leaves the new fuel on the operand stack.
+func (b *body) refuel() {
 	b.op(opGlobalGet, b.fuel)
 	b.op(opCall, refuelFunction)
 }

@@ -169,10 +169,7 @@ func (b *tunedBody) clustered(at int, n node, m member) {
 		b.local(opLocalSet, spareLocals[valueType])
 	}
 	if at == m.first {
-		if m.above > 0 {
-			b.constant(opI32Const, m.above)
-			b.put(opI32Sub)
-		}
+		b.lower(at, m.above)
 		// wazero leaves this load out, but checks its bound, and then no lower one from the same address.
 		b.local(opLocalTee, lowest)
 		b.put(opI32Load8U, 0)
@@ -187,4 +184,21 @@ func (b *tunedBody) clustered(at int, n node, m member) {
 	b.put(a.alignment...)
 	b.uint(a.offset + m.above)
 	b.put(a.lane...)
+}
+
+// lower takes a constant from the address of the access at some place. If that was just made by adding one, it adds less instead.
+func (b *tunedBody) lower(at int, by uint32) {
+	if by == 0 {
+		return
+	}
+	change := -int32(by)
+	if len(b.nodes[at].operands) == 1 && b.nodes[at-1].op == opI32Add && b.nodes[at-2].op == opI32Const {
+		added, _ := b.nodes[at-2].constant()
+		b.writer = b.writer[:len(b.writer)-len(b.nodes[at-1].bytes)-len(b.nodes[at-2].bytes)]
+		change += added
+	}
+	if change != 0 {
+		b.signed(opI32Const, int64(change))
+		b.put(opI32Add)
+	}
 }

@@ -13,66 +13,58 @@ type node struct {
 	operands []int
 	// isTyped is set unless an operand is unknown, or of unknown type.
 	isTyped bool
-	// leaves has the locals that a stretch has set, on the node that ends it.
-	leaves []assignment
-}
-
-type assignment struct {
-	local uint32
-	value int
+	in      *stretch
 }
 
 // unknown stands for an operand that code which cannot be reached takes from an empty stack.
 const unknown = -1
 
-// endsStretch reports whether the next instruction may not run after this one, or may run without it.
+// stretch is instructions that run one after the other, from the first to the last, unless one traps.
+type stretch struct {
+	// after has the stretches that may run just before it.
+	after []*stretch
+	// locals has, for each that it reads or sets, the place of the node whose value that has at its end.
+	locals map[uint32]int
+}
+
+func newStretch(after ...*stretch) *stretch { return &stretch{after: after, locals: map[uint32]int{}} }
+
 func (i instruction) endsStretch() bool {
 	return i.op == opUnreachable || within(i.op, opLoop, opReturn)
 }
 
-// flow returns a node for each instruction of a function. A node that ends a stretch has as its
-// operands, after its own, the value on top of the stack, since it may carry that elsewhere.
+// flow returns a node for each instruction of a function, in the order of [Module.ordered]. One that ends a stretch
+// has as a last operand the value that is left on top of the stack, since it may carry that elsewhere.
 func (m *Module) flow(f *function) []node {
 	nodes, types := make([]node, 0, f.instructions), m.followTypes(f)
+	paths := paths{now: newStretch(), open: []openPaths{{target: newStretch()}}}
 	var stack []int
-	var assigned []assignment
-	locals := map[uint32]int{}
-	for _, i := range m.ordered(f) {
-		n, made := node{instruction: i}, len(nodes)
-		takes, result := types.effect(n.instruction)
-		floor := types.blocks[len(types.blocks)-1].depth
-		n.isTyped = len(stack)-takes >= floor && !slices.Contains(types.stack[len(stack)-takes:], typeUnknown)
-		for at := len(stack) - takes; at < len(stack); at++ {
-			n.operands = append(n.operands, unknown)
-			if at >= floor {
-				n.operands[len(n.operands)-1] = stack[at]
-			}
-		}
-		stack = stack[:max(len(stack)-takes, floor)]
+	for place, i := range m.ordered(f) {
+		takes, result := types.effect(i)
+		floor, kept := types.label(0).depth, len(stack)-takes
+		n := node{instruction: i, in: paths.now, isTyped: kept >= floor && !slices.Contains(types.stack[kept:], typeUnknown)}
+		n.operands = append(slices.Repeat([]int{unknown}, max(floor-kept, 0)), stack[max(kept, floor):]...)
+		made := place
 		switch {
-		case n.op == opLocalGet:
-			if _, known := locals[n.operand]; !known {
-				locals[n.operand] = made
+		case i.op == opLocalGet:
+			if _, isKnown := n.in.locals[i.operand]; !isKnown {
+				n.in.locals[i.operand] = place
 			}
-			made = locals[n.operand]
-		case n.op == opLocalSet, n.op == opLocalTee:
+			made = n.in.locals[i.operand]
+		case i.op == opLocalSet, i.op == opLocalTee:
 			made = n.operands[0]
-			locals[n.operand] = made
-			assigned = append(assigned, assignment{local: n.operand})
-		case n.endsStretch():
-			if len(stack) > floor {
-				n.operands = append(n.operands, stack[len(stack)-1])
-			}
-			for i := range assigned {
-				assigned[i].value = locals[assigned[i].local]
-			}
-			n.leaves, assigned, locals = assigned, nil, map[uint32]int{}
+			n.in.locals[i.operand] = made
+		case i.endsStretch() && kept > floor:
+			n.operands = append(n.operands, stack[kept-1])
 		}
-		if n.op == opEnd {
-			result = types.blocks[len(types.blocks)-1].result
+		if i.op == opEnd {
+			result = types.label(0).result
 		}
-		types.pass(n.instruction)
-		if stack = stack[:min(len(stack), len(types.stack))]; result != typeNone {
+		types.pass(i)
+		paths.pass(i)
+		if result == typeNone {
+			stack = stack[:len(types.stack)]
+		} else {
 			stack = append(stack[:len(types.stack)-1], made)
 		}
 		nodes = append(nodes, n)
@@ -80,7 +72,64 @@ func (m *Module) flow(f *function) []node {
 	return nodes
 }
 
-// constant returns the value of a node that is an i32.const.
+// paths follows the branches of a function.
+type paths struct {
+	now  *stretch
+	open []openPaths
+}
+
+// openPaths is a block that has not ended.
+type openPaths struct {
+	// target is where a branch to it goes. Unless it is a loop, that follows its end.
+	target *stretch
+	isLoop bool
+	// condition ends with the if whose first arm is open.
+	condition *stretch
+}
+
+func (p *paths) pass(i instruction) {
+	last, innermost := p.now, &p.open[len(p.open)-1]
+	goTo := func(target *stretch) { target.after = append(target.after, last) }
+	switch i.op {
+	case opBlock:
+		p.open = append(p.open, openPaths{target: newStretch()})
+	case opLoop:
+		p.now = newStretch(last)
+		p.open = append(p.open, openPaths{target: p.now, isLoop: true})
+	case opIf:
+		p.now = newStretch(last)
+		p.open = append(p.open, openPaths{target: newStretch(), condition: last})
+	case opElse:
+		goTo(innermost.target)
+		p.now, innermost.condition = newStretch(innermost.condition), nil
+	case opEnd:
+		p.now = innermost.target
+		if innermost.isLoop {
+			p.now = newStretch()
+		}
+		goTo(p.now)
+		if innermost.condition != nil {
+			p.now.after = append(p.now.after, innermost.condition)
+		}
+		p.open = p.open[:len(p.open)-1]
+	case opBr, opBrIf, opBrTable:
+		labels := i.decoded().Numbers()
+		if i.op == opBrTable {
+			labels = labels[1:]
+		}
+		for _, label := range labels {
+			goTo(p.open[len(p.open)-1-int(label)].target)
+		}
+		p.now = newStretch()
+		if i.op == opBrIf {
+			goTo(p.now)
+		}
+	case opUnreachable, opReturn:
+		p.now = newStretch()
+	}
+}
+
+// constant returns the value of an instruction that is an i32.const.
 func (i instruction) constant() (value int32, isConstant bool) {
 	if i.op != opI32Const {
 		return 0, false

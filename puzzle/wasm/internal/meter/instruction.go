@@ -52,6 +52,8 @@ const (
 	opI32ShrU      = 0x76
 	opI64Add       = 0x7c
 	opI64Sub       = 0x7d
+	opF32Neg       = 0x8c
+	opF64Neg       = 0x9a
 	opI64ExtendU   = 0xad
 	opNumericLast  = 0xc4
 	opBulk         = 0xfc
@@ -72,11 +74,13 @@ const (
 	vectorStore           = 11
 	vectorConst           = 12
 	vectorShuffle         = 13
+	vectorSwizzle         = 14
 	vectorLaneFirst       = 21
 	vectorExtractI64      = 29
 	vectorLaneLast        = 34
 	vectorF32Eq           = 65
 	vectorF64Eq           = 71
+	vectorNot             = 77
 	vectorBitselect       = 82
 	vectorAccessLaneFirst = 84
 	vectorAccessLaneLast  = 91

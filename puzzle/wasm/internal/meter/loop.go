@@ -9,8 +9,9 @@ func (b *tunedBody) loop(at int, steps uint32) {
 		b.charge(steps)
 		return
 	}
-	if inside, isLeaf := leafLoop(b.nodes[at+1:]); isLeaf {
-		b.makeRoomFor(inside)
+	kept, carried := localsOf(leafLoop(b.nodes[at+1:]))
+	if slices.ContainsFunc(slices.Concat(kept, carried), func(local uint32) bool { return holdsFloats(b.types.variables[local]) }) {
+		b.makeRoomFor(kept)
 	}
 	b.put(b.nodes[at].bytes...)
 	// The arm that refuels starts the turn again, with its steps given back. If it joined the other
@@ -18,28 +19,32 @@ func (b *tunedBody) loop(at int, steps uint32) {
 	b.op(opGlobalGet, b.fuel)
 	b.constant(opI64Const, steps)
 	b.spendOrElse()
+	for _, local := range carried {
+		b.renew(local)
+	}
+	b.refuel()
 	b.constant(opI64Const, steps)
 	b.put(opI64Add)
 	b.op(opGlobalSet, b.fuel)
 	b.put(opBr, 1, opEnd)
 }
 
-// leafLoop returns the inside of a loop, given all that follows its start, unless it has a loop or a call.
-func leafLoop(following []node) (inside []node, isLeaf bool) {
+// leafLoop returns the inside of a loop, given all that follows its start, or nothing if it has a loop or a call.
+func leafLoop(following []node) (inside []node) {
 	depth := 0
 	for at, n := range following {
 		switch {
 		case n.op == opLoop, within(n.op, opCall, opCallIndirect):
-			return nil, false
+			return nil
 		case n.op == opBlock, n.op == opIf:
 			depth++
 		case n.op == opEnd && depth == 0:
-			return following[:at], true
+			return following[:at]
 		case n.op == opEnd:
 			depth--
 		}
 	}
-	return nil, false
+	return nil
 }
 
 // The registers that wazero hands out on amd64.
@@ -49,18 +54,13 @@ const integerRegisters, vectorRegisters = 14, 16
 //
 // wazero begins each turn with the registers as they were before the loop, whether or not the loop uses those values,
 // and stores and fetches them again in every turn if it is short. Where two arms join, it keeps the registers of the first.
-func (b *tunedBody) makeRoomFor(inside []node) {
-	read, set := localsOf(inside)
+//
+// That pays in loops over floats and vectors. In others it wins about as often as it loses.
+func (b *tunedBody) makeRoomFor(kept []uint32) {
 	b.put(opI32Const, 0, opIf, typeNone)
-	if slices.ContainsFunc(read, func(local uint32) bool { return b.types.variables[local] < typeI64 }) {
-		for range vectorRegisters {
-			b.put(vectorOf([]byte{0})...)
-		}
-		for range vectorRegisters - 1 {
-			b.op(opVector, vectorXor)
-		}
-		b.use(typeV128)
-	}
+	b.put(slices.Repeat(vectorOf([]byte{0}), vectorRegisters)...)
+	b.put(slices.Repeat([]byte{opVector, vectorXor}, vectorRegisters-1)...)
+	b.use(typeV128)
 	for range integerRegisters {
 		b.op(opGlobalGet, b.fuel)
 		b.put(opI64Popcnt)
@@ -69,28 +69,50 @@ func (b *tunedBody) makeRoomFor(inside []node) {
 	b.use(typeI64)
 	// Checking a bound takes a pointer of wazero's own.
 	b.put(opI32Const, 0, opI32Load8U, 0, 0, opDrop)
-	for _, local := range read {
-		if !set[local] {
-			b.op(opLocalGet, local)
-			b.use(b.types.variables[local])
-		}
+	for _, local := range kept {
+		b.op(opLocalGet, local)
+		b.use(b.types.variables[local])
 	}
 	b.put(opBlock, typeNone, opEnd, opEnd) // as in [body.endRun]
 }
 
-// localsOf returns the locals that some code reads, in the order in which it first does, and those that it sets.
-func localsOf(code []node) (read []uint32, set map[uint32]bool) {
-	seen, set := map[uint32]bool{}, map[uint32]bool{}
-	for _, n := range code {
-		switch {
-		case n.op == opLocalGet && !seen[n.operand]:
-			seen[n.operand] = true
-			read = append(read, n.operand)
-		case n.op == opLocalSet, n.op == opLocalTee:
+// localsOf returns the locals that the inside of a loop only reads, and those that it reads and later sets.
+func localsOf(inside []node) (kept, carried []uint32) {
+	var read []uint32
+	met, set := map[uint32]bool{}, map[uint32]bool{}
+	for _, n := range inside {
+		if !within(n.op, opLocalGet, opLocalTee) {
+			continue
+		}
+		if n.op != opLocalGet {
 			set[n.operand] = true
+		} else if !met[n.operand] {
+			read = append(read, n.operand)
+		}
+		met[n.operand] = true
+	}
+	for _, local := range read {
+		if set[local] {
+			carried = append(carried, local)
+		} else {
+			kept = append(kept, local)
 		}
 	}
-	return read, set
+	return kept, carried
+}
+
+// unchanged has, for each type, instructions that leave the bits of a value as they were.
+var unchanged = map[byte][]byte{
+	typeI32: {opI32Const, 0, opI32Add}, typeI64: {opI64Const, 0, opI64Add},
+	typeF32: {opF32Neg, opF32Neg}, typeF64: {opF64Neg, opF64Neg}, typeV128: {opVector, vectorNot, opVector, vectorNot},
+}
+
+// renew gives a local what wazero takes for a new value. If it had to keep the
+// one with which the turn began over a call, it would store that in every turn.
+func (b *tunedBody) renew(local uint32) {
+	b.op(opLocalGet, local)
+	b.put(unchanged[b.types.variables[local]]...)
+	b.op(opLocalSet, local)
 }
 
 // use takes a value from the operand stack in a way that wazero cannot leave out. It spoils a global, so it must never run.

@@ -1,5 +1,7 @@
 package meter
 
+import "slices"
+
 // Tuned returns a module that does exactly what [Module.Metered] does, in the shapes that wazero compiles well.
 // Only which of two traps ends a unit may differ. journal/tuned-code.md says what each shape gains.
 //
@@ -30,7 +32,7 @@ type plan struct {
 
 func (m *Module) plan(f *function) *plan {
 	p := &plan{nodes: m.flow(f)}
-	p.views = viewsOf(p.nodes, f.variables)
+	p.views = viewsOf(p.nodes, m.followTypes(f).variables)
 	p.members, p.clusterLocals = clustersOf(p.nodes)
 	return p
 }
@@ -65,6 +67,7 @@ func (m *Module) tunedBody(f *function, p *plan, addBranches bool) []byte {
 
 func (b *tunedBody) node(at int, n node) {
 	shape := floatShapeOf(n.instruction)
+	divisor, isByConstant := b.constantDivisor(n)
 	switch member, isMember := b.members[at]; {
 	case isMember:
 		b.clustered(at, n, member)
@@ -75,6 +78,10 @@ func (b *tunedBody) node(at int, n node) {
 		b.fixRareNaN(shape)
 	case n.op == opBrIf && b.addBranches && !b.types.carries(n.operand):
 		b.branchIf(n.operand)
+	case isByConstant:
+		b.divide(n.op, divisor)
+	case n.op == opVector && n.operand == vectorShuffle:
+		b.shuffle(n)
 	case n.op == opI32Eqz, opposites[n.op] != 0:
 		b.compare(n)
 	default:
@@ -84,12 +91,28 @@ func (b *tunedBody) node(at int, n node) {
 
 // fixRareNaN is [body.fixNaN] by a branch, so that what uses the value need not wait for the test.
 func (b *tunedBody) fixRareNaN(shape *floatShape) {
+	// On amd64 "x >= x" takes one jump, where "x == x" takes two.
+	const equalToAtLeast = 5
 	b.local(opLocalTee, shape.local)
 	b.local(opLocalGet, shape.local)
-	b.put(shape.equal...)
+	b.put(shape.equal[0] + equalToAtLeast)
 	b.put(opIf, addedLocals[shape.local])
 	b.local(opLocalGet, shape.local)
 	b.put(opElse)
 	b.put(shape.nan...)
 	b.put(opEnd)
+}
+
+// shuffle writes one that takes all its lanes from its first operand as a swizzle, which costs half as much.
+func (b *tunedBody) shuffle(n node) {
+	lanes := n.decoded().Immediates
+	if n.operands[0] != n.operands[1] && slices.Max(lanes) >= vectorSize {
+		b.put(n.bytes...)
+		return
+	}
+	b.put(opDrop, opVector, vectorConst)
+	for _, lane := range lanes {
+		b.put(lane % vectorSize)
+	}
+	b.op(opVector, vectorSwizzle)
 }

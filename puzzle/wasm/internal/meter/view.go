@@ -11,46 +11,72 @@ const (
 	asBits
 )
 
-// viewsOf returns the ways in which the result of each node may be looked at. The NaNs
-// of a result need not be made canonical if it is seen only as floats of its own width.
-func viewsOf(nodes []node, variables uint32) []view {
-	// After the nodes comes an entry for each local, for the values that stretches leave in it.
-	views := make([]view, len(nodes)+int(variables))
-	sources := make([][]int, len(views))
-	type look struct {
-		value int
-		view  view
-	}
-	var looks []look
-	for at, n := range nodes {
-		for _, left := range n.leaves {
-			local := len(nodes) + int(left.local)
-			sources[local] = append(sources[local], left.value)
-		}
-		if n.op == opLocalGet {
-			sources[at] = []int{len(nodes) + int(n.operand)}
-		}
-		own, passes := n.looksAtOperands()
-		if passes {
-			sources[at] = n.operands
-		}
+// viewsOf returns the ways in which the result of each node may be looked at, given the types of the locals.
+// The NaNs of a result need not be made canonical if it is seen only as floats of its own width.
+func viewsOf(nodes []node, variables []byte) []view {
+	v := viewer{nodes: nodes, variables: variables, results: make([]view, len(nodes)), entries: map[entry]view{}}
+	for _, n := range nodes {
+		own, _ := n.looksAtOperands()
 		for _, operand := range n.operands {
-			looks = append(looks, look{operand, own})
+			v.pending = append(v.pending, look{value: operand, view: own})
+		}
+		for len(v.pending) > 0 {
+			next := v.pending[len(v.pending)-1]
+			v.pending = v.pending[:len(v.pending)-1]
+			v.follow(next)
 		}
 	}
-	for len(looks) > 0 {
-		l := looks[len(looks)-1]
-		looks = looks[:len(looks)-1]
-		if l.value == unknown || l.view&^views[l.value] == 0 {
-			continue
-		}
-		views[l.value] |= l.view
-		for _, source := range sources[l.value] {
-			looks = append(looks, look{source, l.view})
-		}
-	}
-	return views
+	return v.results
 }
+
+// entry is the value that a local has when a stretch begins.
+type entry struct {
+	stretch *stretch
+	local   uint32
+}
+
+// look is a view of an entry or, if that has no stretch, of the result of the node at some place.
+type look struct {
+	entry
+	value int
+	view  view
+}
+
+// viewer follows views back to where the values are made.
+type viewer struct {
+	nodes     []node
+	variables []byte
+	results   []view
+	entries   map[entry]view
+	pending   []look
+}
+
+func (v *viewer) follow(l look) {
+	switch {
+	case l.stretch != nil && l.view&^v.entries[l.entry] != 0:
+		v.entries[l.entry] |= l.view
+		for _, before := range l.stretch.after {
+			if value, isKnown := before.locals[l.local]; isKnown {
+				v.pending = append(v.pending, look{value: value, view: l.view})
+			} else {
+				v.pending = append(v.pending, look{entry: entry{before, l.local}, view: l.view})
+			}
+		}
+	case l.stretch == nil && l.value != unknown && l.view&^v.results[l.value] != 0:
+		v.results[l.value] |= l.view
+		n := v.nodes[l.value]
+		if n.op == opLocalGet && holdsFloats(v.variables[n.operand]) {
+			v.pending = append(v.pending, look{entry: entry{n.in, n.operand}, view: l.view})
+		}
+		if _, passes := n.looksAtOperands(); passes {
+			for _, operand := range n.operands {
+				v.pending = append(v.pending, look{value: operand, view: l.view})
+			}
+		}
+	}
+}
+
+func holdsFloats(valueType byte) bool { return valueType != typeI32 && valueType != typeI64 }
 
 // looksAtOperands returns how an instruction looks at its operands, and whether
 // it also passes their NaNs on to its result, so that who looks at that looks at them.
