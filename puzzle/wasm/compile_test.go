@@ -48,6 +48,27 @@ var hardShapes = map[string]func(n int) []byte{
 	"remainders": func(n int) []byte {
 		return running(join([]byte{0x20, 5}, bytes.Repeat([]byte{0x20, 5, 0x6f}, n), []byte{0x0f})...)
 	},
+	"stored floats": func(n int) []byte {
+		return running(bytes.Repeat([]byte{0x20, 5, 0x20, 5, 0xb2, 0x91, 0x38, 0, 0}, n)...)
+	},
+	"stored floats beside values": func(n int) []byte { return beside(100, bytes.Repeat([]byte{0x20, 5, 0x20, 6, 0x9f, 0x39, 0, 0}, n)) },
+	"loops over floats": func(n int) []byte {
+		return beside(20, bytes.Repeat(join(loopStart, []byte{0x20, 6, 0x9f, 0x21, 6}, loopEnd), n))
+	},
+	"floats held over branches": func(n int) []byte { return beside(1000, bytes.Repeat([]byte{0x02, 0x40, 0x20, 5, 0x0d, 0, 0x0b}, n)) },
+	"divisions by a constant": func(n int) []byte {
+		return running(join([]byte{0x20, 5}, bytes.Repeat([]byte{0x41, 7, 0x6f}, n), []byte{0x0f})...)
+	},
+	"many divisions by a constant": func(n int) []byte {
+		return repeated(n, join([]byte{0x20, 5}, bytes.Repeat([]byte{0x41, 7, 0x70}, 16_000)))
+	},
+	"neighbours held": func(n int) []byte {
+		var code []byte
+		for factor := range n {
+			code = join(code, []byte{0x20, 5}, i32Const(factor), []byte{0x6c, 0x28, 0, 0, 0x1a})
+		}
+		return running(join(code, code)...)
+	},
 	"few values in nested loops":  func(n int) []byte { return holding(20, n, loopStart, loopEnd, false) },
 	"values in nested loops":      func(n int) []byte { return holding(200, n, loopStart, loopEnd, false) },
 	"many values in nested loops": func(n int) []byte { return holding(1000, n, loopStart, loopEnd, false) },
@@ -72,6 +93,16 @@ func holding(values, depth int, start, end []byte, sets bool) []byte {
 	}
 	code := join(set, bytes.Repeat(start, depth), inside, bytes.Repeat(end, depth), use)
 	return module{locals: join([]byte{1}, number(values), []byte{tI64}), code: code}.binary()
+}
+
+// beside is a module that keeps floats in locals while it runs some code, and then stores them.
+func beside(values int, code []byte) []byte {
+	var set, use []byte
+	for i := range values {
+		set = join(set, []byte{0x20, 5, 0x2b, 0}, number(8*i), []byte{0x21}, number(6+i))
+		use = join(use, []byte{0x20, 5, 0x20}, number(6+i), []byte{0x39, 0}, number(8*i))
+	}
+	return module{locals: join([]byte{1}, number(values), []byte{tF64}), code: join(set, code, use)}.binary()
 }
 
 func TestANewModuleThatIsSlowToCompileIsRefusedButAStoredOneLoads(t *testing.T) {

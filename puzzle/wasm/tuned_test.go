@@ -2,9 +2,9 @@ package wasm_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -40,8 +40,8 @@ func newSipping(ctx context.Context, config wazero.RuntimeConfig, binary []byte)
 }
 
 // outcome returns all that can be seen of a unit, but for which trap ended it and what its memory then held.
-func (s *sipping) outcome(ctx context.Context, job puzzle.Job, sip uint64, refuels int) string {
-	s.trace, s.sip, s.left = 0, sip, refuels
+func (s *sipping) outcome(ctx context.Context, job puzzle.Job, fuel ration) string {
+	s.trace, s.sip, s.left = 0, fuel.sip, fuel.refuels
 	instance := must(s.runtime.InstantiateModule(ctx, s.compiled, wazero.NewModuleConfig().WithName("")))
 	defer instance.Close(ctx)
 	arguments := []uint64{0, 0, 0, 0, 0, 1}
@@ -54,25 +54,30 @@ func (s *sipping) outcome(ctx context.Context, job puzzle.Job, sip uint64, refue
 		", stack ", api.DecodeU32(instance.ExportedGlobal(meter.ExportStack).Get()), ", bytes ", len(memory))
 	switch {
 	case err == nil:
-		return fmt.Sprintf("%d in %x, %s", api.DecodeU32(results[0]), sha256.Sum256(memory), state)
+		return fmt.Sprintf("%d in %x, %s", api.DecodeU32(results[0]), crc32.ChecksumIEEE(memory), state)
 	case strings.HasPrefix(err.Error(), "wasm error: "):
 		return "a trap, " + state
 	}
-	return fmt.Sprintf("no steps in %x, %s", sha256.Sum256(memory), state)
+	return fmt.Sprintf("no steps in %x, %s", crc32.ChecksumIEEE(memory), state)
 }
 
+// ration gives a unit fewer than sip steps at a time, and ends it at its so manyth refuel.
+type ration struct {
+	sip     uint64
+	refuels int
+}
+
+var plenty = ration{1 << 20, -1}
+
 // compareTuned wants the tuned module, compiled, to do what the metered one does in wazero's interpreter.
-func compareTuned(t *testing.T, c randomCase) {
+func compareTuned(t *testing.T, c randomCase, rations ...ration) {
 	ctx, parsed := t.Context(), must(meter.Parse(c.binary))
 	plain, tuned := newSipping(ctx, wazero.NewRuntimeConfigInterpreter(), parsed.Metered()), newSipping(ctx, wazero.NewRuntimeConfigCompiler(), parsed.Tuned())
 	defer plain.runtime.Close(ctx)
 	defer tuned.runtime.Close(ctx)
 	for _, job := range c.jobs {
-		for _, fuel := range []struct {
-			sip     uint64
-			refuels int
-		}{{1, -1}, {300, -1}, {1 << 20, -1}, {50, 1 + int(job[0])%16}} {
-			if got, want := tuned.outcome(ctx, job, fuel.sip, fuel.refuels), plain.outcome(ctx, job, fuel.sip, fuel.refuels); got != want {
+		for _, fuel := range rations {
+			if got, want := tuned.outcome(ctx, job, fuel), plain.outcome(ctx, job, fuel); got != want {
 				t.Errorf("%s, job %x, %+v: tuned it gives\n%s, want\n%s", c.name, job, fuel, got, want)
 				return
 			}
@@ -82,7 +87,7 @@ func compareTuned(t *testing.T, c randomCase) {
 
 func TestTunedCodeDoesWhatMeteredCodeDoes(t *testing.T) {
 	for c := range randomCases() {
-		compareTuned(t, c)
+		compareTuned(t, c, plenty, ration{1, -1}, ration{300, -1}, ration{50, 1 + len(c.binary)%16})
 	}
 }
 

@@ -4,7 +4,7 @@ import "slices"
 
 // loop writes the start of the loop at some place, and the charge for a turn.
 func (b *tunedBody) loop(at int, steps uint32) {
-	if !b.addBranches {
+	if !b.mayGrow {
 		b.put(b.nodes[at].bytes...)
 		b.charge(steps)
 		return

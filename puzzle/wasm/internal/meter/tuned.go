@@ -5,7 +5,7 @@ import "slices"
 // Tuned returns a module that does exactly what [Module.Metered] does, in the shapes that wazero compiles well.
 // Only which of two traps ends a unit may differ. journal/tuned-code.md says what each shape gains.
 //
-// Some shapes add branches, and so work for the compiler. A function gets those only if
+// Some shapes make a function larger, and so add work for the compiler. A function gets those only if
 // the module, counted with them, is still within the limits on what a new one may take to compile.
 func (m *Module) Tuned() []byte {
 	total := m.effort()
@@ -41,14 +41,15 @@ func (m *Module) plan(f *function) *plan {
 type tunedBody struct {
 	body
 	*plan
-	types       *operandTypes
-	addBranches bool
+	types *operandTypes
+	// mayGrow allows the shapes that add work for the compiler.
+	mayGrow bool
 	// tested is the length that the code had after the last comparison of integers, or i32.eqz.
 	tested int
 }
 
-func (m *Module) tunedBody(f *function, p *plan, addBranches bool) []byte {
-	b := tunedBody{body: m.newBody(f, p.clusterLocals), plan: p, types: m.followTypes(f), addBranches: addBranches}
+func (m *Module) tunedBody(f *function, p *plan, mayGrow bool) []byte {
+	b := tunedBody{body: m.newBody(f, p.clusterLocals), plan: p, types: m.followTypes(f), mayGrow: mayGrow}
 	b.pushFrame(f.frame())
 	b.charge(f.steps[0])
 	loops := f.steps[1:]
@@ -73,12 +74,12 @@ func (b *tunedBody) node(at int, n node) {
 		b.clustered(at, n, member)
 	case shape != nil && b.views[at]&^shape.view == 0:
 		b.put(n.bytes...)
-	case shape != nil && shape.local != localVector && b.addBranches:
+	case shape != nil && shape.local != localVector && b.mayGrow:
 		b.put(n.bytes...)
 		b.fixRareNaN(shape)
-	case n.op == opBrIf && b.addBranches && !b.types.carries(n.operand):
+	case n.op == opBrIf && b.mayGrow && !b.types.carries(n.operand):
 		b.branchIf(n.operand)
-	case isByConstant:
+	case isByConstant && b.mayGrow:
 		b.divide(n.op, divisor)
 	case n.op == opVector && n.operand == vectorShuffle:
 		b.shuffle(n)
