@@ -53,6 +53,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [One engine for a vote](one-engine.md) | Only two of a module's samples carry bonds. The others run in the fastest engine, after a trial of 1,024 units. |
 | [Units of 400 ms](costly-units.md) | The trial takes only spare cores and outlasts a restart, and units outlast a step. Uneven hosts lose 0.3% of their pay, where they lost 21%. |
 | [A faster second engine](faster-second-engine.md) | Threaded assembly makes the interpreter 3 to 5 times as fast. V8 would gain 5% more where a bond rests, and loses on every sample. |
+| [The interpreter in pairs](interpreter-in-pairs.md) | Two instructions a jump, results in registers, and calls in assembly make it 2 to 2.8 times as fast. |
 | [Engines and runners that fail](engines-that-fail.md) | A missed unit is stored, a late runner leaves samples to the module, and Argon2id frees its memory. |
 | [Where a module is kept](module-storage.md) | In the order and in checkpoints, with no store of its own. |
 | [A module that fails on some units](broken-modules.md) | An opening with a failed sample is refused, so nobody gains and no bond burns. |
