@@ -47,9 +47,10 @@ var (
 	errNoAnswerer = errors.New("it reaches no keeper that may answer")
 )
 
-// askSealed seals a question to one keeper after another, until the relay reaches one.
+// askSealed seals a question to one keeper after another, until the relay reaches one. It begins with the one that was
+// drawn for the host's standing a moment ago. So a crowd spreads evenly, and uploads nothing for a keeper that was gone by then.
 func (a *attempt) askSealed(ctx context.Context, question *pb.Question, response proto.Message) error {
-	return a.askInTurn(ctx, response, func(k *pb.Keeper) (*pb.Question, error) {
+	return a.askInTurn(ctx, a.client.signed.drawn.Swap(0), response, func(k *pb.Keeper) (*pb.Question, error) {
 		return envelope.Seal(a.client.cluster.networkID, question, k)
 	})
 }
@@ -60,19 +61,22 @@ func (a *attempt) ask(ctx context.Context, question *pb.Question, response proto
 		question.Keeper = a.client.named
 		return a.send(ctx, question, response)
 	}
-	return a.askInTurn(ctx, response, func(k *pb.Keeper) (*pb.Question, error) {
+	err := a.askInTurn(ctx, 0, response, func(k *pb.Keeper) (*pb.Question, error) {
 		question.Keeper = k.GetId()
 		return question, nil
 	})
+	if err == nil {
+		a.client.signed.drawn.Store(question.GetKeeper())
+	}
+	return err
 }
 
-func (a *attempt) askInTurn(ctx context.Context, response proto.Message, questionFor func(*pb.Keeper) (*pb.Question, error)) error {
-	for _, k := range a.answerers() {
+func (a *attempt) askInTurn(ctx context.Context, first uint64, response proto.Message, questionFor func(*pb.Keeper) (*pb.Question, error)) error {
+	for k := range a.answerers(first) {
 		question, err := questionFor(k)
 		if err != nil {
 			continue // the network file gives this keeper no identity
 		}
-		a.run.noteAsked(k.GetId())
 		err = a.send(ctx, question, response)
 		if a.client.named != 0 || !errors.Is(err, errKeeperGone) {
 			return err

@@ -1,13 +1,10 @@
 package client
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"kestrelgrid.example/assay/internal/wire/schedule"
-	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // Shun keeps the client's calls from some keepers, in place of those named before, directly and through relays.
@@ -83,27 +80,4 @@ func (r *route) shunnedKeepers() []uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.shunned
-}
-
-// answerers returns the keepers that may answer an attempt's question, in random order. Those come last in whose sites the call has asked one.
-func (a *attempt) answerers() []*pb.Keeper {
-	only, shunned := max(a.endpoint.keeper(), a.client.named), a.client.route.shunnedKeepers()
-	keepers := slices.DeleteFunc(slices.Clone(a.client.Keepers()), func(k *pb.Keeper) bool {
-		return only != 0 && k.GetId() != only || only == 0 && slices.Contains(shunned, k.GetId())
-	})
-	rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
-	a.run.mu.Lock()
-	defer a.run.mu.Unlock()
-	asked, sites := a.run.askedKeepers, a.client.cluster.members.Load().sites
-	slices.SortStableFunc(keepers, firstIf(func(k *pb.Keeper) bool {
-		site := protocol.SiteOfKeeper(sites, k.GetId())
-		return !slices.ContainsFunc(asked, func(id uint64) bool { return id == k.GetId() || site != "" && site == protocol.SiteOfKeeper(sites, id) })
-	}))
-	return keepers
-}
-
-func (r *run) noteAsked(keeper uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.askedKeepers = append(r.askedKeepers, keeper)
 }

@@ -26,6 +26,8 @@ const overdueLeft = time.Minute
 type signedState struct {
 	// lastReading is how long the last reading of the clocks took, in nanoseconds.
 	lastReading atomic.Int64
+	// drawn is the last keeper that the client drew at random and that answered, until an opening goes there.
+	drawn atomic.Uint64
 
 	mu sync.Mutex
 	// recordMs was record time at readAt.
