@@ -218,9 +218,17 @@ func (c *Call[S]) look(servers []Server[S]) {
 		}
 		t.Server = servers[at]
 		if t.stage == dialling && t.Connected {
-			t.stage, t.dueAt = sent, latest(t.dueAt, t.ConnectedAt).Add(t.wait)
+			c.noteSent(t, latest(t.dueAt, t.ConnectedAt))
 			c.ownDelay = max(c.ownDelay, min(SlowFactor*t.Handshake, c.Queue)) // a server that was slow over the handshake will be over the answer
 		}
+	}
+}
+
+// noteSent notes when a try's request has left.
+func (c *Call[S]) noteSent(t *try[S], at time.Time) {
+	t.stage, t.dueAt = sent, at.Add(t.wait)
+	if c.Urgent {
+		t.watched = t.wait
 	}
 }
 
@@ -237,7 +245,7 @@ func (c *Call[S]) take(t *try[S], event Event[S]) {
 	case event.Kind == Answered:
 		c.noteAnswer(t)
 	case isBrief && t != c.tries[0] && c.now.Sub(t.beganAt) < leastStay:
-		t.stage, t.dueAt = greeted, c.now.Add(c.asked(event.Pause))
+		t.stage, t.dueAt, t.watched = greeted, c.now.Add(c.asked(event.Pause)), 0
 	default:
 		c.noteFailure(t, event.Kind, event.Pause)
 	}

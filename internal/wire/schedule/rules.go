@@ -84,7 +84,7 @@ func (c *Call[S]) send(t *try[S]) Step[S] {
 		t.wait = c.Wait
 	}
 	if t.Connected {
-		t.stage, t.dueAt = sent, c.now.Add(t.wait)
+		c.noteSent(t, c.now)
 	}
 	return Step[S]{Do: Send, Server: t.ID, Hold: t.wait}
 }

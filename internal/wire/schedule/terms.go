@@ -50,6 +50,8 @@ type Terms struct {
 	Wait  time.Duration
 	// FixedWait is set if each server does so for all of Wait. Otherwise the waits of all end together.
 	FixedWait bool
+	// Urgent is set if the answer matters too much to sit out Wait at a frozen server. A server is then pinged while it holds the request.
+	Urgent bool
 	// Left is the time to a post's deadline. It is 0 for other calls.
 	Left time.Duration
 	// Patience is how long the call goes on after its first failure.

@@ -25,8 +25,8 @@ type try[S comparable] struct {
 	beganAt time.Time
 	// dueAt is from when the server owes a greeting or an answer, or for a try that is greeted, the earliest time to send.
 	dueAt time.Time
-	// wait is how long the server may hold the request.
-	wait                  time.Duration
+	// wait is how long the server may hold the request. For the last watched of that, it owes signs of life.
+	wait, watched         time.Duration
 	pingedAt, redialledAt time.Time
 	// asksDelay is the time that its greeting gives the other tries, while it is held back.
 	asksDelay time.Duration
@@ -39,9 +39,9 @@ func (t *try[S]) alive() time.Duration { return latest(t.dueAt, t.HeardAt).Sub(t
 
 func (t *try[S]) hasRequest() bool { return t.stage >= dialling }
 
-func (t *try[S]) lastSign() time.Time { return latest(t.dueAt, t.HeardAt) }
+func (t *try[S]) lastSign() time.Time { return latest(t.dueAt.Add(-t.watched), t.HeardAt) }
 
-func (t *try[S]) owesPing() bool { return t.pingedAt.After(t.HeardAt) && t.pingedAt.After(t.dueAt) }
+func (t *try[S]) owesPing() bool { return t.pingedAt.After(t.lastSign()) }
 
 // stuckBefore returns how many waves of earlier tries are stuck where this one is. Each makes a common cause more likely.
 func (c *Call[S]) stuckBefore(t *try[S]) (waves int) {
@@ -73,7 +73,7 @@ const copyGrowth = SlowFactor * SlowFactor
 func (c *Call[S]) quiet(t *try[S]) time.Duration {
 	allowed, most := c.delay+c.crowdQuiet(), c.turn()
 	if t.stage == sent {
-		if c.Streamed || c.Single || c.Sole {
+		if c.Streamed || c.Single || c.Sole || c.Urgent {
 			allowed = max(allowed, min(LongestQuiet, most))
 		}
 		return grow(allowed, copyGrowth, c.stuckBefore(t), c.share(SlowFactor*LongestQuiet, c.Servers))
