@@ -20,15 +20,16 @@ import (
 	"kestrelgrid.example/assay/internal/wire/agree"
 	"kestrelgrid.example/assay/internal/wire/bulletins"
 	"kestrelgrid.example/assay/internal/wire/envelope"
+	"kestrelgrid.example/assay/internal/wire/schedule"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 	"kestrelgrid.example/assay/protocol"
 )
 
-// docs/bulletins.md states these values. A crowd's slack is added to each limit.
+// docs/bulletins.md states these values. A crowd's slack is added to each limit on a stream.
 const (
-	// A client's home gives way to a path that has had a revision for behindAfter, while it has not.
-	behindAfter      = 2 * time.Second
+	// A client's home gives way to a path that has had a revision for behindAfter, while it has not. In a crowd it gets its burst on top.
+	behindAfter      = 2 * schedule.LeastDelay
 	firstStreamPause = 50 * time.Millisecond
 	// bulletinBeat is how often a stream repeats its newest bulletin.
 	bulletinBeat = 15 * time.Second
@@ -312,7 +313,7 @@ func (s *subscription) offer(from *bulletinStream, message *pb.StreamBulletinsRe
 	}
 	// Servers do not push the revision that a challenge follows at once.
 	if e.GetRevision() > s.newest.News.GetEpoch().GetRevision() && e.GetPhase() != pb.Phase_PHASE_CHALLENGE {
-		time.AfterFunc(behindAfter+s.client.crowdSlack(), func() { s.leaveIfBehind(from.endpoint, e.GetRevision()) })
+		time.AfterFunc(behindAfter+s.client.burst(), func() { s.leaveIfBehind(from.endpoint, e.GetRevision()) })
 	}
 	s.newest = Bulletin{Index: b.GetIndex(), Stamp: b.GetStamp(), News: news}
 	s.client.signed.noteTime(now, time.Now())

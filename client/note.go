@@ -64,9 +64,14 @@ func (s *HostSession) PostNote(ctx context.Context, r *pb.PostNoteRequest) (*pb.
 // NoteWay returns what a note must allow for. trip is how long the last reading of the clocks took, or 0. That goes a note's way
 // and waits for no log, and no server can shorten it. burst is how long a server takes over one note of each of its hosts.
 func (c *Client) NoteWay() (trip, burst time.Duration) {
+	return time.Duration(c.signed.lastReading.Load()), c.burst()
+}
+
+// burst returns how long a server takes over one small message to or from each of its hosts.
+func (c *Client) burst() time.Duration {
 	hosts, servers := c.signed.hosts(), len(c.cluster.members.Load().endpoints)
 	hostsAServer := hosts * schedule.Paths(hosts, servers) / max(servers, 1)
-	return time.Duration(c.signed.lastReading.Load()), min(time.Duration(hostsAServer)*noteWork, longestBurst)
+	return min(time.Duration(hostsAServer)*noteWork, longestBurst)
 }
 
 // byAllPaths makes a call for which any wait is lost pay, and a copy by each other path that is connected.

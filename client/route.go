@@ -41,11 +41,13 @@ type route struct {
 	// runs are the calls under way, which share the memory.
 	runs   map[*run]bool
 	memory schedule.Memory
+	// branches are the routes of the questions that it has under way for further keepers. They leave its home when it does.
+	branches map[*route]bool
 }
 
 // newRoute returns a route that leaves out some keepers.
 func newRoute(c *cluster, spread []byte, shunned []uint64) *route {
-	return &route{cluster: c, spread: spread, shunned: shunned, runs: map[*run]bool{}}
+	return &route{cluster: c, spread: spread, shunned: shunned, runs: map[*run]bool{}, branches: map[*route]bool{}}
 }
 
 func (r *route) locked(f func()) {
@@ -214,6 +216,9 @@ func (r *route) setPaths(home *endpoint) {
 	}
 	if home != r.home {
 		r.returnAt = time.Now().Add(retry.Jitter(returnAfter))
+		for branch := range r.branches {
+			branch.move(r.home, home)
+		}
 	}
 	r.home, r.spares = home, paths[1:]
 	r.changed.Fire()

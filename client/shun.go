@@ -57,8 +57,10 @@ func (c *Client) beginningAt(choices []*endpoint, keepers []uint64) (_ *Client, 
 	others.route.streamed.Store(c.route.streamed.Load())
 	c.route.locked(func() {
 		others.route.memory = schedule.Memory{Pace: c.route.memory.Pace, Budget: c.route.memory.Budget}
+		c.route.branches[others.route] = true
 	})
 	return &others, func() {
+		c.route.locked(func() { delete(c.route.branches, others.route) })
 		last := others.route.current()
 		if !last.relay {
 			last.kept.Do(last.use)

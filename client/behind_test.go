@@ -1,0 +1,41 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	pb "kestrelgrid.example/assay/proto/assay/v1"
+)
+
+// The home answers pings, so only its stream shows that it is behind.
+func TestAHostsQuestionsSoonLeaveAHomeThatLacksARevision(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := newRelaysOfACrowd(t)
+		relays[0].news.silentFrom = revisionEvery
+		relays[0].onQuestion = func(ctx context.Context, _ *pb.Question) { <-ctx.Done() }
+		c.ForHost(t.Context(), relays[0].signer)
+		time.Sleep(revisionEvery)
+		second, done := c.besideHome([]uint64{0})
+		defer done()
+		took := timeToOtherRelay(t, relays, func(ctx context.Context) {
+			_, _ = c.watching(&pb.WatchRequest{WaitMs: catchUpWait.Milliseconds()})(ctx, second)
+		})
+		if dials := total(relays, dialsOf); took > time.Second || dials != 2 {
+			t.Errorf("it took %v, after %d dials", took, dials)
+		}
+	})
+}
+
+func TestAHomeThatKeepsUpWithItsCrowdStays(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, relays := newRelaysOfACrowd(t)
+		relays[0].news.start = time.Now().Add(700 * time.Millisecond)
+		home := c.route.current()
+		time.Sleep(time.Second)
+		followNews(t, c, revisionEvery+time.Second)
+		if c.route.current() != home {
+			t.Error("it has moved")
+		}
+	})
+}
