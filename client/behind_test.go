@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,4 +39,27 @@ func TestAHomeThatKeepsUpWithItsCrowdStays(t *testing.T) {
 			t.Error("it has moved")
 		}
 	})
+}
+
+func TestBriefsAreNotAskedForByAPathThatLacksARevision(t *testing.T) {
+	for _, isBehind := range []bool{false, true} {
+		t.Run(fmt.Sprint(isBehind), func(t *testing.T) {
+			virtual(t, func(t *testing.T) {
+				c, relays := newRelaysOfACrowd(t)
+				for _, m := range relays[1:] {
+					if isBehind {
+						m.news.silentFrom = revisionEvery
+					}
+				}
+				c.cluster.confirmation.forHost.Store(true)
+				session := c.ForHost(t.Context(), relays[0].signer)
+				time.Sleep(revisionEvery + time.Second)
+				others, done := session.byPathWithNews([]uint64{1})
+				defer done()
+				if byHome := others.route.current() == c.route.current(); byHome != isBehind {
+					t.Errorf("behind: %v; by the home: %v", isBehind, byHome)
+				}
+			})
+		})
+	}
 }

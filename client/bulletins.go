@@ -323,12 +323,19 @@ func (s *subscription) offer(from *bulletinStream, message *pb.StreamBulletinsRe
 
 // leaveIfBehind moves the client's calls to a server that has brought a revision, if its home has a stream and has not.
 func (s *subscription) leaveIfBehind(ahead *endpoint, revision uint64) {
-	home := s.client.route.current()
+	if home := s.client.route.current(); s.lacks(home, revision) {
+		s.client.route.move(home, ahead)
+	}
+}
+
+// lacks reports whether a server has a stream that has not brought a revision.
+func (s *subscription) lacks(server *endpoint, revision uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for stream, has := range s.alive {
-		if stream.endpoint == home && has.revision < revision {
-			s.client.route.move(home, ahead)
+		if stream.endpoint == server && has.revision < revision {
+			return true
 		}
 	}
+	return false
 }

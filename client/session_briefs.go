@@ -30,7 +30,7 @@ func (s *HostSession) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (an
 		return s.briefsFromAny(ctx, r)
 	}
 	for avoided := min(len(source.Avoid), len(s.witnesses())-1); avoided > 0; avoided-- {
-		others, done := s.without(source.Avoid[:avoided])
+		others, done := s.byPathWithNews(source.Avoid[:avoided])
 		answer, source.Keeper, err = whoAnswers(ctx, others, ask)
 		if done(); err == nil {
 			return answer, nil
@@ -40,6 +40,16 @@ func (s *HostSession) GetBriefs(ctx context.Context, r *pb.GetBriefsRequest) (an
 		return s.briefsFromAny(ctx, r)
 	})
 	return answer, err
+}
+
+// byPathWithNews is without, but keeps to the home if the second path lacks the newest revision. It may be frozen, and is replaced only after a beat.
+func (s *HostSession) byPathWithNews(keepers []uint64) (_ *Client, done func()) {
+	paths, _ := s.paths()
+	newest, _ := s.news.latest()
+	if len(paths) > 1 && s.news.lacks(paths[1], newest.News.GetEpoch().GetRevision()) {
+		return s.besideHome(keepers)
+	}
+	return s.without(keepers)
 }
 
 // briefsFromAny takes any keeper's answer, and two keepers' refusal.
