@@ -158,6 +158,7 @@ func (c *Call[S]) Next(now time.Time, event Event[S]) Step[S] {
 	c.delay = c.ownDelay
 	for _, t := range c.tries {
 		if t.stage == greeted {
+			c.retime(t)
 			c.delay = max(c.delay, t.asksDelay)
 		}
 	}
@@ -169,7 +170,7 @@ func (c *Call[S]) Next(now time.Time, event Event[S]) Step[S] {
 		c.then = c.then[1:]
 		return step
 	}
-	rules := []func() (Step[S], bool){c.endTry, c.ping, c.reconnect, c.leaveHome, c.giveUp, c.sendHeld, c.enter, c.redial}
+	rules := []func() (Step[S], bool){c.endTry, c.ping, c.reconnect, c.leaveHome, c.giveUp, c.sendHeld, c.pingHeld, c.enter, c.redial}
 	c.runsLate = wokeLate && len(c.tries) > 0 && c.excused < Limit/2
 	if c.runsLate {
 		// In a process that is short of cores, the answer may lie unread.
@@ -178,7 +179,7 @@ func (c *Call[S]) Next(now time.Time, event Event[S]) Step[S] {
 	}
 	if c.runsLate && c.Streamed {
 		// A greeting by its other path costs no dial, and shows how long the process takes to read an answer.
-		rules = append(rules, c.ping, c.sendHeld, c.enter)
+		rules = append(rules, c.ping, c.sendHeld, c.pingHeld, c.enter)
 	}
 	for _, rule := range rules {
 		if step, found := rule(); found {
@@ -262,6 +263,23 @@ func (c *Call[S]) noteGreeting(t *try[S]) {
 		delay = copyGrowth * took // a full link drops packets, and TCP then waits for several round trips
 	}
 	t.stage, t.dueAt, t.asksDelay = greeted, c.now, min(delay, Limit)
+	if delay > c.ownDelay && took <= c.crowdQueue() {
+		t.retimeAt = c.now
+	}
+}
+
+// retime goes by the ping that has followed a slow greeting, since a crowd's queue soon passes. Its answer is no event, so the call looks at doubling gaps.
+func (c *Call[S]) retime(t *try[S]) {
+	if t.retimeAt.IsZero() || t.pingedAt.IsZero() || !c.reached(t.retimeAt) {
+		return
+	}
+	took := c.now.Sub(t.pingedAt)
+	if !t.HeardAt.After(t.pingedAt) {
+		t.retimeAt = c.now.Add(took)
+		c.reached(t.retimeAt)
+		return
+	}
+	t.asksDelay, t.retimeAt = min(t.asksDelay, SlowFactor*took), time.Time{}
 }
 
 func (c *Call[S]) noteAnswer(t *try[S]) {

@@ -334,3 +334,20 @@ func TestACallStaysAwayFromTheServerThatItsClientHasJustFoundAtFault(t *testing.
 	}
 	stepsAt(foundAt.Add(time.Microsecond), Event[int]{Kind: Refused, Server: liar, Servers: moved})
 }
+
+// A few lost packets make one greeting take seconds. Only a server that stays slow shows that the silent one may be just as busy.
+func TestOneSlowGreetingInACrowdHoldsNoCopyBack(t *testing.T) {
+	const slow = 8 * time.Second
+	for trip, want := range map[time.Duration]time.Duration{time.Millisecond: LongestQuiet + slow + LeastDelay, slow: SlowFactor * slow} {
+		terms := Terms{Hosts: 100_000, Servers: 2, Bytes: 8 * Segment, Queue: 20 * time.Second, Streamed: true}
+		c := newCaller(newWorld(), terms, new(Memory), &server{frozen: true}, promptServer(slow))
+		c.call.Servers, c.links[0].Connected, c.links[1].Connected = 20, true, true
+		c.after(slow, func() { c.links[1].trip = trip })
+		c.tell(Event[int]{})
+		c.play(time.Minute)
+		at := slices.IndexFunc(c.log, func(l logged) bool { return l.do == Send && l.server == 1 })
+		if at < 0 || c.log[at].at < want || c.log[at].at > want+LeastDelay {
+			t.Errorf("with a later round trip of %v, the copy should leave after %v:%v", trip, want, c.log)
+		}
+	}
+}

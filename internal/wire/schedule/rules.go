@@ -53,6 +53,18 @@ func (c *Call[S]) ping() (Step[S], bool) {
 	return Step[S]{}, false
 }
 
+// pingHeld times a second round trip to a server whose slow greeting holds a copy back from one that is silent.
+func (c *Call[S]) pingHeld() (Step[S], bool) {
+	isSilent := func(t *try[S]) bool { return t.stage == sent && t.owesPing() }
+	for _, t := range c.tries {
+		if t.stage == greeted && !t.retimeAt.IsZero() && t.pingedAt.IsZero() && slices.ContainsFunc(c.tries, isSilent) {
+			t.pingedAt, t.retimeAt = c.now, c.now.Add(LeastDelay)
+			return Step[S]{Do: Ping, Server: t.ID}, true
+		}
+	}
+	return Step[S]{}, false
+}
+
 // sendHeld sends the request to a server that has been greeted, once all that have it are late.
 func (c *Call[S]) sendHeld() (Step[S], bool) {
 	at := slices.IndexFunc(c.tries, func(t *try[S]) bool { return t.stage == greeted })
@@ -80,6 +92,7 @@ func (c *Call[S]) sendHeld() (Step[S], bool) {
 
 func (c *Call[S]) send(t *try[S]) Step[S] {
 	t.stage, t.dueAt, t.wait = dialling, c.now, max(c.beganAt.Add(c.Wait).Sub(c.now), 0)
+	t.retimeAt = time.Time{}
 	if c.FixedWait {
 		t.wait = c.Wait
 	}

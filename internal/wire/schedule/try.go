@@ -30,6 +30,8 @@ type try[S comparable] struct {
 	pingedAt, redialledAt time.Time
 	// asksDelay is the time that its greeting gives the other tries, while it is held back.
 	asksDelay time.Duration
+	// retimeAt is set while it is held back by a greeting that met a crowd. From then on a second round trip may shorten asksDelay.
+	retimeAt time.Time
 	// paid is set if it has taken a token, and wasConnected if it began on an open connection.
 	paid, wasConnected bool
 }
