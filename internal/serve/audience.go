@@ -99,25 +99,47 @@ func (a *audience) dueForBeat(now time.Time) (due []*member) {
 	return due
 }
 
+// round is one issue on its way to some members.
+type round struct {
+	members []*member
+	taken   atomic.Int64
+}
+
 // tell pushes an issue to some members in the background, with one loop for each core that is free.
 //
 // Each loop first starts another, which can run only once a core is free or a loop waits for its client.
 // So a client that does not read holds up no other, and none needs a goroutine of its own.
-func tell(members []*member, news *issue) {
-	var taken atomic.Int64
+func tell(members []*member, news *issue) *round {
+	r := &round{members: members}
 	var loop func()
 	loop = func() {
-		if taken.Load() >= int64(len(members)) {
+		if r.taken.Load() >= int64(len(members)) {
 			return
 		}
 		go loop()
-		for next := taken.Add(1); next <= int64(len(members)); next = taken.Add(1) {
+		for next := r.taken.Add(1); next <= int64(len(members)); next = r.taken.Add(1) {
 			members[next-1].push(news)
 		}
 	}
 	if len(members) > 0 {
 		go loop()
 	}
+	return r
+}
+
+// stop ends the round, and returns the members that it has not come to.
+func (r *round) stop() (untold []*member) {
+	all := int64(len(r.members))
+	return r.members[min(r.taken.Swap(all), all):]
+}
+
+// aheadOf returns some members, and then the rest of all.
+func aheadOf(all, some []*member) []*member {
+	isAhead := make(map[*member]bool, len(some))
+	for _, m := range some {
+		isAhead[m] = true
+	}
+	return slices.Concat(some, slices.DeleteFunc(all, func(m *member) bool { return isAhead[m] }))
 }
 
 // issue is what streams are sent at one moment. Those that have heard the same before share one encoding of it.
@@ -134,6 +156,18 @@ type issue struct {
 // standsAs reports whether two issues have the same lists, and both or neither are stalled.
 func (i *issue) standsAs(other *issue) bool {
 	return i.stalled == other.stalled && i.roster.GetGeneration() == other.roster.GetGeneration() && i.relays.GetGeneration() == other.relays.GetGeneration()
+}
+
+// beginsWork reports whether it has another challenge than an earlier issue. Early news have only the one that is confirmed next.
+func (i *issue) beginsWork(earlier *issue) bool {
+	return earlier.early == nil && (i.early != nil || !bytes.Equal(i.challenge(), earlier.challenge()))
+}
+
+func (i *issue) challenge() []byte {
+	if i.latest == nil {
+		return nil
+	}
+	return i.latest.News.GetEpoch().GetChallenge()
 }
 
 // The parts that go only to a stream that lacks them.

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"runtime"
@@ -175,6 +176,35 @@ func TestClientsThatDoNotReadHoldUpNoOther(t *testing.T) {
 	})
 }
 
+func TestARoundThatIsStoppedHandsOnThoseItHasNotTold(t *testing.T) {
+	var all audience
+	for range 5 {
+		all.join(every(time.Second), nil)
+	}
+	members := all.everyone()
+	for taken, want := range map[int64][]int{0: {0, 1, 2, 3, 4}, 2: {2, 3, 4, 0, 1}, 9: {0, 1, 2, 3, 4}} {
+		r := &round{members: members}
+		r.taken.Store(taken)
+		var order []int
+		for _, m := range aheadOf(all.everyone(), r.stop()) {
+			order = append(order, m.place)
+		}
+		if !slices.Equal(order, want) || len(r.stop()) > 0 {
+			t.Errorf("after %d, the next round has the order %v", taken, order)
+		}
+	}
+}
+
+func TestOnlyTheFirstIssueWithAChallengeBeginsWithTheHeaviestAgain(t *testing.T) {
+	with := func(challenge, early []byte) *issue {
+		return &issue{latest: &bulletins.Confirmed{News: &pb.News{Epoch: &pb.Epoch{Challenge: challenge}}}, early: early}
+	}
+	waiting, early, working := with(nil, nil), with(nil, []byte("news")), with([]byte("challenge"), nil)
+	if !working.beginsWork(waiting) || !early.beginsWork(waiting) || working.beginsWork(early) || working.beginsWork(working) || waiting.beginsWork(new(issue)) {
+		t.Error("it is not so")
+	}
+}
+
 func TestEachStreamKeepsItsOwnBeat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var all audience
@@ -252,4 +282,50 @@ func TestStreamsAreToldAtOnceOfAStallAndOfANewListOfRelays(t *testing.T) {
 			}
 		}
 	})
+}
+
+// BenchmarkAChallengeThatMoves has another revision follow a challenge after a fifth of the home streams. A write is 10 µs of work.
+// It counts all writes, and those that come before a home stream has the challenge. Run it with -cpu 1.
+func BenchmarkAChallengeThatMoves(b *testing.B) {
+	const homes, write = 5000, 10 * time.Microsecond
+	roster := &pb.Roster{Keepers: []*pb.Keeper{{Id: 1, Key: loneKeeper.Public()}}}
+	var allWrites, waited atomic.Int64
+	for b.Loop() {
+		n := &newsroom{service: &Bulletins{
+			Signers:  &bulletins.Signers{Board: &bulletins.Board{Network: loneKeeper.Network, Roster: func() *pb.Roster { return roster }}},
+			Followed: func() (*pb.Roster, *pb.RelayList) { return nil, nil },
+			Revision: func() (uint64, bool) { return 0, true },
+		}}
+		var moved sync.WaitGroup
+		moved.Add(2 * homes)
+		before := allWrites.Load()
+		for i := range 2 * homes {
+			var has atomic.Uint64
+			n.service.audience.join(&pb.StreamBulletinsRequest{Spare: i >= homes}, func(news *issue) {
+				revision := news.latest.Bulletin.GetIndex()
+				had := has.Load()
+				if had >= revision || !has.CompareAndSwap(had, revision) && revision == 1 {
+					return
+				}
+				for start := time.Now(); time.Since(start) < write; {
+				}
+				if place := allWrites.Add(1) - before; had == 0 && i < homes {
+					waited.Add(place)
+				}
+				if revision == 2 {
+					moved.Done()
+				} else if i == homes/5 {
+					n.revise()
+				}
+			})
+		}
+		ctx, stop := context.WithCancel(b.Context())
+		go n.service.publish(ctx)
+		time.Sleep(20 * time.Millisecond)
+		n.revise()
+		moved.Wait()
+		stop()
+	}
+	b.ReportMetric(float64(waited.Load())/float64(b.N*homes), "writes-ahead/home")
+	b.ReportMetric(float64(allWrites.Load())/float64(b.N), "writes/op")
 }

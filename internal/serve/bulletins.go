@@ -109,8 +109,11 @@ func (b *Bulletins) newest() *issue {
 }
 
 // publish tells all streams of each new revision, roster, list of relays and stall, and those whose beat is due of the newest bulletin, until ctx ends.
+//
+// A round to all streams ends the one before. Those that this had not come to go first, so the revision that puts the work off
+// a moment after a challenge delays nobody's start. Only a challenge itself begins with the heaviest hosts again.
 func (b *Bulletins) publish(ctx context.Context) {
-	onRevision, told := &b.Signers.Board.OnRevision, new(issue)
+	onRevision, told, toAll := &b.Signers.Board.OnRevision, new(issue), new(round)
 	var behind lag
 	for revised := onRevision.Wait(); wake.Tick(ctx, beatStep, revised); {
 		isRevised := false
@@ -127,7 +130,11 @@ func (b *Bulletins) publish(ctx context.Context) {
 		b.stalled.Store(behind.length(signed.News.GetEpoch().GetRevision(), known) >= longestLag || !inService)
 		news := b.newest()
 		if isRevised || !news.standsAs(told) {
-			tell(b.audience.everyone(), news)
+			untold := toAll.stop()
+			if news.beginsWork(told) {
+				untold = nil
+			}
+			toAll = tell(aheadOf(b.audience.everyone(), untold), news)
 		} else {
 			tell(b.audience.dueForBeat(time.Now()), news)
 		}
