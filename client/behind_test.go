@@ -63,3 +63,22 @@ func TestBriefsAreNotAskedForByAPathThatLacksARevision(t *testing.T) {
 		})
 	}
 }
+
+// Each relay forges for a while, so the first one's stream is in a long pause when the second's ends.
+func TestAPathThatHasMendedIsTriedAsSoonAsAnotherFails(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		network, mocks := startRelays(t, 3)
+		c, relays := newClient(t, network, mocks, Options{})
+		for _, m := range mocks {
+			m.news = &newsServer{keepers: mocks, start: time.Now(), hosts: 25}
+		}
+		relays[0].news.forgesUntil = revisionEvery
+		relays[1].news.forgesFrom = revisionEvery
+		relays[2].news.forges = true
+		session := c.ForHost(t.Context(), relays[0].signer)
+		time.Sleep(revisionEvery + time.Second/2)
+		if b, alive := session.news.latest(); !alive || b.News.GetEpoch().GetRevision() != 2 {
+			t.Errorf("a stream is alive: %v, and it has revision %d", alive, b.News.GetEpoch().GetRevision())
+		}
+	})
+}

@@ -93,9 +93,9 @@ type subscription struct {
 	// host, if set, shows each server whose the stream is.
 	host     *protocol.Signer
 	onChange wake.Signal
-	// idle is set while the rules have no bulletins. onServed fires when keepers have shown in another way that they serve.
+	// idle is set while the rules have no bulletins. retryNow ends the pauses of streams that have failed.
 	idle     atomic.Bool
-	onServed wake.Signal
+	retryNow wake.Signal
 	// setbacks counts how often a stream has ended, or has been late to open.
 	setbacks atomic.Int64
 	// corrections counts the readings that have moved the clock.
@@ -226,27 +226,28 @@ func (s *subscription) isClockDue() bool {
 // keepStream has a server replaced if the fault is its own. In an outage or an overload no other would do better, and a crowd would dial them all.
 func (s *subscription) keepStream(ctx context.Context, e *endpoint) {
 	for ctx.Err() == nil {
-		served := s.onServed.Wait()
+		retried := s.retryNow.Wait()
 		if s.idle.Load() {
-			wake.Sleep(ctx, clocksLife, served)
+			wake.Sleep(ctx, clocksLife, retried)
 			continue
 		}
 		stream, openedAt := &bulletinStream{subscription: s}, time.Now()
 		err := stream.follow(ctx, e)
-		served = s.onServed.Wait()
 		s.mu.Lock()
 		_, wasAlive := s.alive[stream]
 		delete(s.alive, stream)
 		if wasAlive && time.Since(openedAt) > bulletinBeat {
 			s.pauses.Reset()
+			s.retryNow.Fire() // another path may have mended during a long pause, and is needed now
 		}
+		retried = s.retryNow.Wait()
 		isAnotherOnTime := slices.ContainsFunc(slices.Collect(maps.Values(s.alive)), progress.isOnTime)
 		isToBlame, pause := isAnotherOnTime || !wasAlive && !isServersRefusal(err), s.pauses.NextBackOff()
 		s.mu.Unlock()
 		isToBlame = isToBlame && refusalOf(err).GetReason() != pb.Reason_REASON_OVERLOADED
 		s.setbacks.Add(1)
 		s.onChange.Fire()
-		if wake.Sleep(ctx, retry.Jitter(pause), served) && isToBlame && !s.idle.Load() {
+		if wake.Sleep(ctx, retry.Jitter(pause), retried) && isToBlame && !s.idle.Load() {
 			s.client.route.fault(e)
 			// One that is only down gets its hosts back later.
 			if stream.misled.Load() {

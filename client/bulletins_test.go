@@ -30,6 +30,8 @@ type newsServer struct {
 	behind, slowClock time.Duration
 	// forges has one keeper sign false news, and replays answers every nonce as it did another.
 	forges, replays bool
+	// It also forges before forgesUntil, and from forgesFrom on if that is set.
+	forgesUntil, forgesFrom time.Duration
 	// silentFrom is when it sends no more, if that is set.
 	silentFrom time.Duration
 	// laggingFrom, if set, is when it begins to hold bulletins back by behind.
@@ -41,7 +43,7 @@ func (s *newsServer) bulletinAt(at time.Duration) *pb.StreamBulletinsResponse {
 	at = max(at, 0).Truncate(entryEvery)
 	e, signers := &pb.Epoch{Revision: 1 + uint64(at/revisionEvery)}, s.keepers[:2]
 	b := &pb.Bulletin{Index: 1 + uint64(at/entryEvery), Stamp: at.Milliseconds(), Generation: 1}
-	if s.forges {
+	if s.forges || at < s.forgesUntil || s.forgesFrom > 0 && at >= s.forgesFrom {
 		e.Revision, b.Index, signers = 1<<40, 1<<40, []*mock{signers[0], signers[0]}
 	}
 	news, _ := proto.Marshal(&pb.News{Epoch: e, Hosts: s.hosts})

@@ -248,7 +248,7 @@ func (s *HostSession) lookAtAll(ctx context.Context, r *pb.WatchRequest) (*pb.Wa
 	s.knownAt.Store(new(time.Now()))
 	s.known.Store(agreed)
 	s.news.idle.Store(protocol.RulesOf(agreed.GetEpoch()) < protocol.Version7)
-	s.news.onServed.Fire()
+	s.news.retryNow.Fire()
 	s.news.onChange.Fire()
 	return agreed, nil
 }
