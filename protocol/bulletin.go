@@ -31,6 +31,15 @@ func AcceptedHash(network []byte, command *pb.Command, receipt *pb.Receipt) []by
 	default:
 		return nil
 	}
+	return acceptedLeaf(post, receipt)
+}
+
+// AcceptedBallotHash is AcceptedHash for the ballot that a receipt names. It is for a keeper's own receipts, and spares hashing the votes again.
+func AcceptedBallotHash(receipt *pb.Receipt) []byte {
+	return acceptedLeaf(receipt.GetBallotHash(), receipt)
+}
+
+func acceptedLeaf(post []byte, receipt *pb.Receipt) []byte {
 	return list(canon.New("accepted").Bytes(post).Uint(receipt.GetIndex()).Uint(uint64(receipt.GetStamp())), receipt.GetFates()).Sum()
 }
 

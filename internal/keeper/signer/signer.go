@@ -158,6 +158,9 @@ func (s *Signer) leafOf(command *pb.Command, result ledger.Result) (_ merkle.Has
 	if result.Err != nil {
 		return merkle.Hash{}, false
 	}
+	if command.GetBallot() != nil && len(result.Receipt.GetBallotHash()) > 0 {
+		return merkle.Hash(protocol.AcceptedBallotHash(result.Receipt)), true
+	}
 	leaf := protocol.AcceptedHash(s.Key.Network, command, result.Receipt)
 	if leaf == nil {
 		return merkle.Hash{}, false

@@ -54,3 +54,19 @@ func TestAKeeperThatIsBeingReplacedStillSecondsAPost(t *testing.T) {
 		})
 	}
 }
+
+func TestABallotsLeafIsTheOneThatItsHostComputes(t *testing.T) {
+	n := ledgertest.New(t, ledgertest.Config{Weights: []uint64{256}})
+	h := n.Hosts[0]
+	h.Claim(256, 256)
+	n.Seal()
+	h.Open()
+	s, ballot := New(Config{Key: ledgertest.Keeper(n.Operator.Network, 1)}), h.BallotCommand(h.Draft(protocol.FirstRound, n.Honest))
+	for _, try := range []string{"first", "repeated"} {
+		result := n.Post(ballot)
+		leaf, has := s.leafOf(ballot, result)
+		if !has || leaf != [32]byte(protocol.AcceptedHash(n.Operator.Network, ballot, result.Receipt)) {
+			t.Errorf("the %s ballot has the leaf %x and the result %+v", try, leaf, result)
+		}
+	}
+}
