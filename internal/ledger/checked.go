@@ -3,7 +3,6 @@ package ledger
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"slices"
 	"sync"
 
 	"kestrelgrid.example/assay/protocol"
@@ -14,59 +13,72 @@ const (
 	mostChecked = 1 << 17
 	// mostCheckedNotes is two for each of 131,000 hosts. With more, some are checked again.
 	mostCheckedNotes = 1 << 18
+	// checkedShards keep the cores that check signatures from waiting for each other.
+	checkedShards = 64
 )
 
 // checkedSignatures holds valid signatures from their check as posts until they come back in the log.
 // It goes by all that the check depends on, so forgetting one only costs a second check.
 type checkedSignatures struct {
-	most int
+	most   int
+	shards [checkedShards]checkedShard
+}
+
+type checkedShard struct {
 	mu   sync.Mutex
 	held map[wholeSignature]struct{}
 }
 
-// wholeSignature is a key, a hash and a signature.
-type wholeSignature [ed25519.PublicKeySize + sha256.Size + ed25519.SignatureSize]byte
+type wholeSignature struct {
+	key       [ed25519.PublicKeySize]byte
+	hash      [sha256.Size]byte
+	signature [ed25519.SignatureSize]byte
+}
 
-// wholeOf returns zeros, which are never valid, if a part has the wrong length.
-func wholeOf(s protocol.Signed) wholeSignature {
-	if len(s.Key) != ed25519.PublicKeySize || len(s.Hash) != sha256.Size || len(s.Signature) != ed25519.SignatureSize {
-		return wholeSignature{}
+// lock returns a signature's shard, locked. The signature is zeros, which are never valid, if a part has the wrong length.
+func (c *checkedSignatures) lock(s protocol.Signed) (shard *checkedShard, whole wholeSignature) {
+	if len(s.Key) == len(whole.key) && len(s.Hash) == len(whole.hash) && len(s.Signature) == len(whole.signature) {
+		copy(whole.key[:], s.Key)
+		copy(whole.hash[:], s.Hash)
+		copy(whole.signature[:], s.Signature)
 	}
-	return wholeSignature(slices.Concat(s.Key, s.Hash, s.Signature))
+	shard = &c.shards[whole.hash[0]%checkedShards]
+	shard.mu.Lock()
+	return shard, whole
 }
 
 func (c *checkedSignatures) add(valid protocol.Signed) {
-	whole := wholeOf(valid)
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	shard, whole := c.lock(valid)
+	defer shard.mu.Unlock()
 	// Posts that were never logged pile up.
-	if c.held == nil || len(c.held) >= c.most {
-		c.held = map[wholeSignature]struct{}{}
+	if shard.held == nil || len(shard.held) >= c.most/checkedShards {
+		shard.held = map[wholeSignature]struct{}{}
 	}
-	c.held[whole] = struct{}{}
+	shard.held[whole] = struct{}{}
 }
 
 // take reports whether a signature is known to be valid, and forgets it.
 func (c *checkedSignatures) take(s protocol.Signed) bool {
-	whole := wholeOf(s)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_, found := c.held[whole]
-	delete(c.held, whole)
+	shard, whole := c.lock(s)
+	defer shard.mu.Unlock()
+	_, found := shard.held[whole]
+	delete(shard.held, whole)
 	return found
 }
 
 // has reports whether a signature is known to be valid.
 func (c *checkedSignatures) has(s protocol.Signed) bool {
-	whole := wholeOf(s)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_, found := c.held[whole]
+	shard, whole := c.lock(s)
+	defer shard.mu.Unlock()
+	_, found := shard.held[whole]
 	return found
 }
 
 func (c *checkedSignatures) forget() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.held = nil
+	for i := range c.shards {
+		shard := &c.shards[i]
+		shard.mu.Lock()
+		shard.held = nil
+		shard.mu.Unlock()
+	}
 }
