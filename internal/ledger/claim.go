@@ -37,7 +37,7 @@ func (s *state) planClaimAt(posted *pb.Claim, claimedAt int64, posts int32) (cha
 		h.Posts, h.PostsQuarter = 0, quarter
 	}
 	switch funds := h.Balance + h.Staked; {
-	case h.Claims(posted.GetScore(), posted.GetRoot()), h.Raised.Has(posted):
+	case h.Claims(posted.GetScore(), posted.GetRoot()), posted.GetScore() < h.Score && h.Raised.Has(posted):
 		return nil, nil
 	case posted.GetScore() <= h.Score:
 		return nil, pb.Refuse(pb.Reason_REASON_CONFLICT, "this key has already claimed a score of %d, and a claim can only be raised", h.Score)
