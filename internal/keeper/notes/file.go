@@ -91,10 +91,14 @@ func (f *File) Run(ctx context.Context) {
 }
 
 func (f *File) write(arrivals []*pb.Notes) error {
-	var content []byte
+	size := 0
+	for _, arrival := range arrivals {
+		size += frameSize + proto.Size(arrival)
+	}
+	content := make([]byte, 0, size)
 	for _, arrival := range arrivals {
 		if !bytes.Equal(arrival.GetChallenge(), f.challenge) {
-			f.challenge, f.size, content = arrival.GetChallenge(), 0, nil
+			f.challenge, f.size, content = arrival.GetChallenge(), 0, content[:0]
 		}
 		encoded, err := proto.Marshal(arrival)
 		if err != nil {
