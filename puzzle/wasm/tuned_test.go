@@ -91,13 +91,14 @@ func TestTunedCodeDoesWhatMeteredCodeDoes(t *testing.T) {
 	}
 }
 
-func TestZeroIsComparedWithAMaskedValueTheRightWayRound(t *testing.T) {
+func TestAMaskComparedWithZeroIsNotMiscompiled(t *testing.T) {
 	const i32And, i32Shl, i32Eq, i32GeU = 0x71, 0x74, 0x46, 0x4f
+	zero, mask := []byte{0x41, 0}, []byte{0x20, 0, 0xa7, 0x20, 1, 0xa7, i32And}
+	storeIf := []byte{0x04, 0x40, 0x41, 0, 0x41, 1, 0x36, 0, 0, 0x0b}
 	for op := byte(i32Eq); op <= i32GeU; op++ {
-		for _, more := range [][]byte{nil, {0x41, 0, i32Shl}} {
-			condition := join([]byte{0x41, 0, 0x20, 0, 0xa7, 0x20, 1, 0xa7, i32And}, more, []byte{op})
-			binary := running(join(condition, []byte{0x04, 0x40, 0x41, 0, 0x41, 1, 0x36, 0, 0, 0x0b})...)
-			compareEngines(t, randomCase{name: fmt.Sprintf("comparison %x", op), binary: binary, jobs: edgeJobs(chance{rand.New(rand.NewPCG(1, 3))}, 8)}, nil)
+		for _, operands := range [][]byte{join(zero, mask), join(mask, zero), join(zero, mask, zero, []byte{i32Shl})} {
+			binary, jobs := running(join(operands, []byte{op}, storeIf)...), edgeJobs(chance{rand.New(rand.NewPCG(1, 3))}, 8)
+			compareEngines(t, randomCase{name: fmt.Sprintf("comparison %x of %x", op, operands), binary: binary, jobs: jobs}, nil)
 		}
 	}
 }

@@ -17,8 +17,8 @@ func (b *tunedBody) compare(n node) {
 		b.negate()
 		return
 	}
-	if n.op != opI32Eqz && b.mayBeMasked(n.operands[1]) {
-		// On amd64, a branch on "0 < a & b" would test "a & b < 0".
+	if n.op != opI32Eqz && b.mayOrderMaskAndZero(n) {
+		// This hides from wazero what the second operand is.
 		width := integers32
 		if n.op >= opI64Eq {
 			width = integers64
@@ -29,14 +29,25 @@ func (b *tunedBody) compare(n node) {
 	b.tested = len(b.writer)
 }
 
-// mayBeMasked reports whether wazero may take a value for the result of an and. It looks through a shift by nothing.
-func (b *tunedBody) mayBeMasked(value int) bool {
-	if value == unknown {
+// mayOrderMaskAndZero reports whether a comparison may ask which of "a & b" and zero is the larger. For a branch on that, wazero
+// uses the flags of the and. Those are the wrong way round if zero comes first, and on arm64 are also wrong for unsigned numbers.
+func (b *tunedBody) mayOrderMaskAndZero(n node) bool {
+	if !n.isTyped || within(n.op, opI32Eq, opI32Eq+1) || within(n.op, opI64Eq, opI64Eq+1) {
 		return false
 	}
-	op := b.nodes[value].op
-	return op == integers32.and || op == integers64.and ||
-		within(op, integers32.shl, integers32.shr) || within(op, integers64.shl, integers64.shr)
+	left, right := b.nodes[n.operands[0]], b.nodes[n.operands[1]]
+	return left.mayBeMask() && right.mayBeZero() || left.mayBeZero() && right.mayBeMask()
+}
+
+// mayBeMask reports whether wazero may take the result for that of an and. It looks through a shift by nothing.
+func (i instruction) mayBeMask() bool {
+	return i.op == integers32.and || i.op == integers64.and ||
+		within(i.op, integers32.shl, integers32.shr) || within(i.op, integers64.shl, integers64.shr)
+}
+
+func (i instruction) mayBeZero() bool {
+	value, _ := i.decoded().Constant()
+	return value == [vectorSize]byte{}
 }
 
 func (b *tunedBody) endsInComparison() bool {
