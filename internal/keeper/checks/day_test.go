@@ -166,6 +166,7 @@ func BenchmarkDays(b *testing.B) {
 		{"tenth-silent", day{unit: 750 * us, silent: 0.1}},
 		{"costly", day{unit: 10 * ms, hostUnit: 10 * ms, silent: 0.25, lost: 2}},
 		{"slow-keeper", day{unit: 750 * us, silent: 0.25, fault: func(w *world) { w.keepers[0].slowdown = 4 }}},
+		{"uneven-keepers", day{unit: 1200 * us, silent: 0.25, lost: 2, fault: func(w *world) { w.keepers[2].slowdown = 2 }}},
 		{"liar", day{unit: 750 * us, silent: 0.25, fault: func(w *world) { w.accuseAll(1) }}},
 		{"calm", day{unit: 750 * us}},
 	} {
