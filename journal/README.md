@@ -30,6 +30,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | --- | --- |
 | [Votes cover the bonded samples](bonded-by-votes.md) | Keepers run two unbonded samples, and a few secret ones in two engines. First wrong votes are forgiven. |
 | [Second committees are called at once](calls-at-once.md) | Claims whose votes have stopped are gathered into few calls. |
+| [Keepers call all stalled claims, or none](call-all-or-none.md) | No estimate divides the work, so quicker keepers call no fewer. Late claims, the head start, and cheaper surveys. |
 | [Checkers](checkers.md) | Stateless machines run a keeper's samples: who lists them, what is done about a slow or wrong one, and what eight gain. |
 | [A flood captures no committee](idle-slots.md) | Slots cover nothing in step with the weight that is missing. |
 | [What keepers check](keeper-checks.md) | When a tally counts as stalled, and when second committees are called. |

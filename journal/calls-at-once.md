@@ -2,7 +2,7 @@
 
 **Decision.** A keeper calls a claim whose votes have stopped without waiting for its bonded samples, and gathers such claims into few calls. No rule or odds change.
 
-> **Later:** [Votes cover the bonded samples](bonded-by-votes.md). That page has the runs in turns with f0e808ab, and the profile of the calm day. The script now takes the seed's time from the record.
+> **Later:** [Votes cover the bonded samples](bonded-by-votes.md). That page has the runs in turns with f0e808ab, and the profile of the calm day. The script now takes the seed's time from the record. Keepers now [call all claims or none](call-all-or-none.md), and give committees a head start.
 
 ## The problem
 
