@@ -54,6 +54,7 @@ Quick keepers run more samples than the rules force, on workers that would be id
 | 4 | **Jobs and the log leave reports,** and take no planner's lock. | Not timed. By the profile, a worker waited about 0.1 ms a job during the second votes. |
 | 5 | **Surveys pass over a called claim** during its head start, unless it changes or has samples out of reach. A backlog puts them off four times as long, up to the same second. A committee is drawn anew only when a job would otherwise run its samples. | With 3, the planner's CPU in the model fell from 2.2 to 0.8 s. |
 | 6 | **Late claims get a call of their own** if that spares the keeper an eighth of the first round's time, as soon as few are left to open. Fewer are run at once, without waiting for a silence. | The rows of late openings, and of a tenth silent. |
+| 7 | **A keeper that lags and has entries to apply runs no sample.** Others already stand in for it. One that lags with nothing to apply still does, since its word may be needed. | Not timed. After a cut of 25 s, a keeper took 28 s to catch up, with seven cores busy for most of that. |
 
 ## What failed
 

@@ -25,10 +25,13 @@ func (c *Core) newPlanner() *checks.Planner {
 // NextJob returns the samples that this keeper should run next. If there are none, it says how long to wait before
 // asking again, where 0 means until the next Apply. Both it and the job may leave commands for the next Step. The crew may be nil.
 func (c *Core) NextJob(now Moment, crew *checks.Crew, checkers ...*checks.Crew) (job *checks.Job, wait time.Duration) {
-	if now.Recovering {
+	// Others stand in for a keeper that lags, so its cores are better spent on catching up. One that has nothing
+	// to apply may lag for good, and its word may be needed.
+	hasEntries := now.Commit > now.Applied+behindEntries
+	if now.Recovering || now.Lagging && hasEntries {
 		return nil, MaxPause
 	}
-	behind := !now.Ready() || now.Lagging || now.Commit > now.Applied+behindEntries
+	behind := !now.Ready() || now.Lagging || hasEntries
 	return c.planner.Next(c.View(), checks.Moment{Now: now.Now, Live: now.Working, Behind: behind, Crew: crew, Checkers: checkers})
 }
 

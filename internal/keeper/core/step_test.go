@@ -72,3 +72,22 @@ func TestAKeeperThatIsOverItsRationRefusesPosts(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeeperThatLagsRunsSamplesOnlyIfItHasNothingToApply(t *testing.T) {
+	r := newRecord(t)
+	for _, c := range []struct {
+		lagging, wantJob bool
+		waiting          uint64
+	}{{true, false, 100}, {true, true, 0}, {false, true, 100}} {
+		k, now, hadJob := r.newCore(memdisk.New()), leading, false
+		r.replay(k, func(entry consensus.Entry) {
+			now.Now += time.Second
+			now.Lagging, now.Applied, now.Commit = c.lagging, entry.Index, entry.Index+c.waiting
+			job, _ := k.NextJob(now, nil)
+			hadJob = hadJob || job != nil
+		})
+		if hadJob != c.wantJob {
+			t.Errorf("%+v: it had a job: %t", c, hadJob)
+		}
+	}
+}
