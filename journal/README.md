@@ -156,6 +156,8 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [One way to confirm](one-confirm.md) | One function asks keepers in turn, then all, until enough agree. |
 | [Witnessed standings](witnessed-standings.md) | The one keeper that serves a host fetches a second one's signature. |
 | [Slow is not dead](slow-is-not-dead.md) | Why a crowd dialled too often, how a host now keeps to slow paths, and where overload still feeds itself. |
+| [Waits at a frozen site](waits-at-a-frozen-site.md) | Where a host waited when its relay froze at the seed, and why a few openings took 30 s. |
+| [One round of bulletins at a time](one-round-of-bulletins.md) | A later revision no longer competes with the challenge. The test's tunnels keep 100,000 hosts from losing under 0.1%. |
 | [A crowd sends its notes in turn](notes-in-turn.md) | A note is timed by a reading of the clocks and a random turn. 24,000 hosts lose under 0.1%, and 100,000 do not. |
 | [Interim notes](interim-notes.md) | Notes at halving margins bound what a stall across the seal costs. |
 | [A crowd at the servers](a-crowd-at-the-servers.md) | One loop pushes bulletins, notes get no answer, idle relays probe seldom, what 24,000 hosts then cost, and where their last pay goes. |
