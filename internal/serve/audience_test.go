@@ -307,7 +307,8 @@ func BenchmarkAChallengeThatMoves(b *testing.B) {
 				if had >= revision || !has.CompareAndSwap(had, revision) && revision == 1 {
 					return
 				}
-				for start := time.Now(); time.Since(start) < write; {
+				for start, now := time.Now(), time.Now(); now.Sub(start) < write; {
+					now = time.Now()
 				}
 				if place := allWrites.Add(1) - before; had == 0 && i < homes {
 					waited.Add(place)
