@@ -195,8 +195,7 @@ func (s *View) Count(ballots []*Ballot, held bool) []Answer {
 	}
 	s.markTheRest(fresh)
 	for n, b := range fresh {
-		s.noteVotes(b)
-		answers[from[n]] = s.logBallot(b, s.countVotes(b), held)
+		answers[from[n]] = s.logBallot(b, s.countBallot(b, fresh[n+1:]), held)
 	}
 	s.reviewTouched()
 	return answers

@@ -3,6 +3,7 @@ package court
 import (
 	"slices"
 
+	"kestrelgrid.example/assay/internal/support/prefetch"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 	"kestrelgrid.example/assay/vote"
@@ -26,13 +27,43 @@ func (s *View) markTheRest(ballots []*Ballot) {
 	}
 }
 
-// countVotes judges and counts a ballot's votes, and returns how many count.
-func (s *View) countVotes(b *Ballot) (counted int) {
+// stretch is the votes of a ballot that are counted together, from its vote with the index first on.
+type stretch struct {
+	ballot *Ballot
+	first  int
+	votes  []readVote
+}
+
+func (b *Ballot) stretchFrom(first int) stretch {
+	return stretch{b, first, b.read[first:min(first+votesAStep, len(b.read))]}
+}
+
+// countBallot judges and counts a ballot's votes, and returns how many count. The ballots that follow it only say what to fetch.
+func (s *View) countBallot(b *Ballot, following []*Ballot) (counted int) {
+	for first := 0; first < len(b.read); first += votesAStep {
+		var next stretch
+		if first+votesAStep < len(b.read) {
+			next = b.stretchFrom(first + votesAStep)
+		} else if len(following) > 0 {
+			next = following[0].stretchFrom(0)
+		}
+		s.noteVotes(b.stretchFrom(first))
+		counted += s.countVotes(b.stretchFrom(first), next)
+	}
+	return counted
+}
+
+// countVotes fetches what a vote of the next stretch needs beside each of its own, since counting takes about as long as the memory does.
+func (s *View) countVotes(own, next stretch) (counted int) {
+	b := own.ballot
 	cast, patience, marked, first := s.cast, s.patience, 0, b.round.Number == protocol.FirstRound
 	// Its votes can then only be refused as duplicates.
 	plain, plainSecond := b.plain && first && !s.PastMidpoint, b.plain && !first && !s.PastSecondDeadline
-	for i, v := range b.read {
-		switch {
+	for n, v := range own.votes {
+		if n < len(next.votes) && next.ballot.plain {
+			prefetch.Of(&s.castOn(next.votes[n].claim(), next.ballot.round.Number)[0])
+		}
+		switch i := own.first + n; {
 		case plain && v.usual() && !cast[v.claim()].has(v.position()):
 			cast[v.claim()].add(v.position())
 		case plainSecond && v.mark() == valid && !s.castOn(v.claim(), protocol.SecondRound).has(v.position()):

@@ -7,7 +7,7 @@ import (
 	"kestrelgrid.example/assay/vote"
 )
 
-// votesAStep is how many of a ballot's votes take each step of reading together. What they touch fits the nearest cache.
+// votesAStep is how many of a ballot's votes take each step of reading or counting together. What they touch fits the nearest cache.
 const votesAStep = 64
 
 // desk is the memory in which one goroutine reads ballots.

@@ -13,22 +13,23 @@ const undoneVotes = 1 << 18
 // Changes returns the log of the court's latest changes. Its steps are entries, which the caller ends.
 func (c *Court) Changes() *undo.Log { return c.changes }
 
-// noteVotes lets readers leave out a ballot that is about to be counted.
-func (s *View) noteVotes(b *Ballot) {
+// noteVotes lets readers leave out some votes that are about to be counted.
+func (s *View) noteVotes(some stretch) {
+	b := some.ballot
 	if s.votingClosed(b.round.Number) {
 		return
 	}
-	round, fresh := b.round.Number, b.read
+	round, fresh := b.round.Number, some.votes
 	// As a rule no slot has voted, and the note is the ballot's own list.
 	if !b.plain || s.anyCast(fresh, round) {
 		fresh = nil
-		for i, v := range b.read {
-			if b.fates[i] == pb.Fate_FATE_COUNTED && !s.castOn(v.claim(), round).has(v.position()) {
+		for n, v := range some.votes {
+			if b.fates[some.first+n] == pb.Fate_FATE_COUNTED && !s.castOn(v.claim(), round).has(v.position()) {
 				fresh = append(fresh, v)
 			}
 		}
 	}
-	s.changes.NoteAll(len(b.read), s.bitsOf(fresh, round))
+	s.changes.NoteAll(len(some.votes), s.bitsOf(fresh, round))
 }
 
 // anyCast has no branch for each vote, so that their misses of the cache overlap.
