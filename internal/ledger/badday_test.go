@@ -182,7 +182,7 @@ func writeBadDay(tb testing.TB, path string, hosts int) {
 	for i := range weights {
 		weights[i] = 1 + uint64(1000*math.Exp(1.5*random.NormFloat64()))
 	}
-	n := ledgertest.New(tb, ledgertest.Config{Weights: weights, Keepers: keepers, Rules: protocol.Version7})
+	n := ledgertest.New(tb, ledgertest.Config{Weights: weights, Keepers: keepers, Rules: min(ledgertest.Rules(), protocol.Version7)})
 	n.Stalled, n.Unsigned = true, true
 	write(n.Network)
 	write(n.Genesis)
