@@ -2,13 +2,10 @@ package epochs
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
-	"slices"
 
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
-	"kestrelgrid.example/assay/internal/storage/proofs"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -136,10 +133,11 @@ func (e stored) traceRest(after *pb.Checkpoint, ensure Ensure) (facts []*pb.Fact
 	if err != nil {
 		return nil, err
 	}
-	if err := ensure(e.file(archive.Proofs), e.checkProofs); err != nil {
+	census := e.store.Census(e.number)
+	if err := ensure(e.file(archive.Proofs), census.checkProofs); err != nil {
 		return nil, err
 	}
-	return facts, ensure(e.file(archive.Openings), e.checkOpenings)
+	return facts, ensure(e.file(archive.Openings), census.checkOpenings)
 }
 
 // factsUpTo returns all facts, if the index is that of the epoch which led to a checkpoint.
@@ -162,51 +160,4 @@ func (i index) factsUpTo(after *pb.Checkpoint) (facts []*pb.Fact, _ error) {
 		facts = append(facts, fact)
 	}
 	return facts, nil
-}
-
-// CheckOf returns the check of an epoch's openings or proofs against its stored record.
-func (s *Store) CheckOf(f archive.File) archive.Check {
-	e := stored{store: s, number: f.Epoch}
-	if f.Part == archive.Proofs {
-		return e.checkProofs
-	}
-	return e.checkOpenings
-}
-
-func (e stored) checkProofs(table *archive.Table) error {
-	named, err := e.store.Proofs(e.number)
-	if err != nil {
-		return err
-	}
-	var held []proofs.Digest
-	for r, err := range table.Scan(nil) {
-		if err != nil {
-			return err
-		}
-		digest := sha256.Sum256(r.Value)
-		if !bytes.Equal(digest[:], r.Key) {
-			return e.damaged(archive.Proofs, errors.New("a proof does not have its digest"))
-		}
-		held = append(held, digest)
-	}
-	if !slices.Equal(held, proofs.Sorted(named)) {
-		return e.ofAnotherHistory(archive.Proofs)
-	}
-	return nil
-}
-
-func (e stored) checkOpenings(table *archive.Table) error {
-	var count uint64
-	for entry, err := range e.skim() {
-		if err != nil {
-			return err
-		}
-		for range wholeOpenings(entry) {
-			count++
-		}
-	}
-	if count != table.Len() {
-		return e.ofAnotherHistory(archive.Openings)
-	}
-	return nil
 }

@@ -184,6 +184,7 @@ func (m *Mender) copyMissing(ctx context.Context, from *donors, first, last uint
 // It stops at a file on which no two keepers agree, since a replay needs the later epochs.
 func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, withOpenings bool) error {
 	m.awaitCalm(ctx, from)
+	census := m.Core.Store().Census(number)
 	for _, part := range filledParts {
 		f := archive.File{Epoch: number, Part: part}
 		has, err := m.Archive.Exists(f)
@@ -192,7 +193,7 @@ func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, wit
 		case !part.Prunable():
 			err = m.fetch(ctx, from, f)
 		case withOpenings:
-			err = m.copyPrunable(ctx, from, f)
+			err = m.copyPrunable(ctx, from, f, census.CheckOf(part))
 		}
 		if errors.Is(err, errOneWord) {
 			return nil
@@ -207,9 +208,9 @@ func (m *Mender) copyEpoch(ctx context.Context, from *donors, number uint64, wit
 }
 
 // copyPrunable fails only if the disk does.
-func (m *Mender) copyPrunable(ctx context.Context, from *donors, f archive.File) error {
+func (m *Mender) copyPrunable(ctx context.Context, from *donors, f archive.File, check archive.Check) error {
 	ids := from.list()
-	err := m.fetch(ctx, &donors{ids: ids[:min(len(ids), 1)]}, f, m.Core.Store().CheckOf(f))
+	err := m.fetch(ctx, &donors{ids: ids[:min(len(ids), 1)]}, f, check)
 	if err == nil {
 		from.checked.Store(f, true)
 	}

@@ -126,15 +126,16 @@ func (m *Mender) fetchOpeningsOf(ctx context.Context, from *donors, number uint6
 		m.Report(err)
 		return err
 	}
+	census := store.Census(number)
 	hasProofs, err := m.Archive.Exists(proofs)
 	if err == nil && !hasProofs {
 		// If this fails, they are gathered one by one.
-		err = diskFailure(m.fetch(ctx, from, proofs, store.CheckOf(proofs)))
+		err = diskFailure(m.fetch(ctx, from, proofs, census.CheckOf(archive.Proofs)))
 	}
 	if err != nil {
 		return err
 	}
-	if err := m.fetch(ctx, from, openings, store.CheckOf(openings)); err != nil {
+	if err := m.fetch(ctx, from, openings, census.CheckOf(archive.Openings)); err != nil {
 		return err
 	}
 	m.stuckSince.Store(nil)
