@@ -34,13 +34,19 @@ func (k *Keeper) openMender() {
 // The last of workParts of the work phase is left for the transfers that are under way to end.
 const workParts = 10
 
-// inBurst reports whether a large epoch is being validated, or is about to be.
-func (k *Keeper) inBurst() bool {
-	e := k.latest.State().Epoch
-	if e.GetCounts().GetClaims() < leastBurstClaims {
+func (k *Keeper) inBurst() bool { return isBurst(k.latest.State().Epoch, k.replica.Now()) }
+
+// isBurst reports whether many claims of an epoch wait to be decided or settled, or soon will.
+func isBurst(e *pb.Epoch, now int64) bool {
+	counts := e.GetCounts()
+	decided := counts.GetAccepted() + counts.GetFailed() + counts.GetRejected() + counts.GetAbandoned()
+	switch {
+	case counts.GetClaims() < leastBurstClaims:
 		return false
+	case e.GetPhase() == pb.Phase_PHASE_VALIDATION:
+		return counts.GetClaims() >= decided+leastBurstClaims
 	}
-	return e.GetPhase() > pb.Phase_PHASE_WORK || k.replica.Now() > e.GetSealAt()-(e.GetSealAt()-e.GetWorkAt())/workParts
+	return e.GetPhase() > pb.Phase_PHASE_WORK || now > e.GetSealAt()-(e.GetSealAt()-e.GetWorkAt())/workParts
 }
 
 // keepLineage checks ahead of look-ups that the archive's epochs lead to the log.
