@@ -36,6 +36,13 @@ func (e stored) damaged(part archive.Part, cause error) error {
 	return &disk.CorruptError{Path: e.path(part), Reason: cause.Error()}
 }
 
+// notCopiedError reports a file that a refill has yet to bring. Callers treat it like any other that is missing.
+type notCopiedError struct{ *disk.CorruptError }
+
+func (e notCopiedError) Error() string { return "this keeper has yet to copy " + e.Path }
+
+func (e notCopiedError) Unwrap() error { return e.CorruptError }
+
 // decode parses a value that was read with the given error.
 func (e stored) decode(part archive.Part, value []byte, err error, into proto.Message) error {
 	if err == nil {
@@ -43,6 +50,9 @@ func (e stored) decode(part archive.Part, value []byte, err error, into proto.Me
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	if err != nil && e.store.Untraced(e.number) {
+		return notCopiedError{&disk.CorruptError{Path: e.path(part), Reason: err.Error()}}
 	}
 	if err == nil {
 		err = bounded.OfRow(value).Unmarshal(value, into)

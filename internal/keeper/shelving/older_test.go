@@ -5,6 +5,7 @@ package shelving_test
 import (
 	"bytes"
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,7 +46,7 @@ func TestAnEmptyKeeperNeedsOneEpochToVoteAndCopiesTheRestWithoutUnpacking(t *tes
 			if files := get(archive.List(k.disk)); files[0].Epoch != uint64(count) || k.Mender.Owes() != count-1 || k.Mender.HasEpochs() {
 				t.Errorf("of %d epochs it has %v, and says that it lacks %d", count, files, k.Mender.Owes())
 			}
-			if _, err := k.store.Epoch(2); !k.Mender.Report(err) || k.Mender.Trouble() != nil {
+			if _, err := k.store.Epoch(2); !k.Mender.Report(err) || k.Mender.Trouble() != nil || strings.Contains(err.Error(), "damaged") {
 				t.Errorf("an epoch that it lacks gives %v, and then it says: %v", err, k.Mender.Trouble())
 			}
 			a.keepers[1] = a.newKeeper(2, a.sound.Clone(), new(buckettest.Server))
