@@ -138,6 +138,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | page | decided or measured |
 | --- | --- |
 | [A keeper votes first](vote-first.md) | It copies the history afterwards, on a second keeper's hash of the bytes. |
+| [The speed of a refill](refill-speed.md) | Each stream checks the epoch that it has copied, and copying goes on once the claims are decided. |
 | [Two keepers pack an epoch](packed-once.md) | The others copy the files if both name the same bytes. |
 | [The log on disk](wal.md) | Segment files in place of Pebble, and how a torn tail is told from damage. |
 | [Checkpoints](checkpoints.md) | State is written out only at settlement. |
@@ -217,6 +218,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [Brief delivery](brief-delivery.md) | Keepers push briefs: a cache saved no CPU. |
 | [Scale](scale.md) | The bottlenecks from 4,000 hosts to 100,000, and a plan for a million. |
 | [Commands and endpoints](interfaces.md) | What was slow at 100,000 hosts, what failed at a million, and memory over 200 epochs. |
+| [Commands against version 6](commands-against-version-6.md) | A debit read one account a call. No other command had become twice as slow. |
 | [Rules 3 on one machine](one-machine.md) | Old against new and CometBFT, the floor of `checks.toml`, and why two goals are missed. |
 | [The target, played](target.md) | 100,000 hosts on a module are settled through the bad day in 367 s, and lose 1.06% of a minute's pay to their own crowd. |
 | [The target on one machine](target-on-one-machine.md) | What a host costs, how many one machine holds, and what only a cluster can answer. |
@@ -276,6 +278,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [Thin links under signed votes](thin-links-under-signed-votes.md) | Lanes pace themselves by the link's queue. Losses and the kernel's pacing both failed. |
 | [Lost pay](lost-pay.md) | How a run's pay is compared with a calm epoch's. A bad day cost honest hosts 0.59% under version 4. |
 | [The checkers](promise-checkers.md) | Promises are judged from what clients saw, and checkers by planted bugs. |
+| [Checking epoch by epoch](checking-epoch-by-epoch.md) | `assay check` holds one epoch's ballots and log at a time. |
 | [One judge](one-judge.md) | Three rigs write one history, and one set of checkers reads it. Where each old check went. |
 | [The testers of version 5](testers-of-version-5.md) | What they tried and found, and what became of each find. |
 | [A new reader's trial of the manual](reading-the-manual.md) | Where a model stumbled on its way to a paid host, and the eight limits that the cuts had lost. |

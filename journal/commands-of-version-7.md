@@ -3,7 +3,7 @@
 One run of `bench/timing` for each size, at a3aa6c35b, on eight cores of a machine that other work kept full. Its load was about 60 for 100 hosts, and rose to 300 for 100,000, so the later rows of that column are the noisiest. Every answer was right.
 A run on an idle machine was cut off after 330 s, while other tenants slowed it, and gave no figures.
 
-[Version 5's](version-5-measured.md#commands-and-endpoints) had four busy cores, so the two compare only roughly. Exports, audits and credits for every host took about twice as long here, and the debit of every host 30 s against 1.7 s, just as the load peaked. Whether the load or the code explains that is not known.
+[Version 5's](version-5-measured.md#commands-and-endpoints) had four busy cores, so the two compare only roughly. Exports, audits and credits for every host took about twice as long here, and the debit of every host 30 s against 1.7 s, just as the load peaked. The [code explains the debit](commands-against-version-6.md).
 
 | median (p99, or the slowest of under 100) | 100 hosts | 100,000 hosts |
 | --- | --- | --- |

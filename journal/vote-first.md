@@ -64,6 +64,6 @@ The owed epochs are copied in runs of 32, the newest first, by the code that a r
 
 - A network of two keepers, or one that grows from one, has no second word, and so replays every epoch. Its newcomer joins only then.
 - Beside keepers of version 7, which give no sums, a copy still takes a fingerprint or a replay.
-- A run is traced on one core, after it has been copied, and not beside the next.
+- A run was traced on one core, after it had been copied. That [has been mended](refill-speed.md), and the pause is shorter.
 - The tree of all facts grows from epoch 1, which comes last. Until it has grown, the keeper gives and signs no proof of a fact.
 - The proofs of the last 48 epochs are each checked against their record, which unpacks it.
