@@ -40,6 +40,8 @@ Four keepers, 40 epochs of 500 hosts (23 MB), and a link of 100 Mbit/s. Three ru
 
 At 1 Gbit/s the share went from 0.08 and 0.12 to 0.21 and 0.22. That copy takes under a second, on cores that are all taken.
 
+With all the cures and 20 Mbit/s, one run had a share of 0.75. A history of four epochs was played under so much load that it had only 0.65 MB. Its copy took 0.3 s, with shares of 0.28, and 0.62 with a bucket, which show nothing.
+
 SeaweedFS did not get as far as a bucket in the namespace. The cause was not sought, and the tests' store serves instead.
 
 ## What stands in the way

@@ -87,7 +87,8 @@ def enter_own_network() -> None:
 
 
 def limit_link(mbit: int) -> None:
-    subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", f"{mbit}mbit", "burst", "1mb", "latency", "50ms"], check=True)
+    burst_kb = max(mbit, 128)  # 8 ms, or two of the loopback's packets
+    subprocess.run(["tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", f"{mbit}mbit", "burst", f"{burst_kb}kb", "limit", "4mb"], check=True)
 
 
 def archive_of(keeper: int) -> Path:
