@@ -15,6 +15,7 @@ import (
 
 // Survey asks every keeper for its status at once, giving each the timeout to answer, and asks again if one of them knows a
 // newer roster. It reports on the keepers of the last roster that was ordered, and then on those that are leaving.
+// Its epoch and time are those of [Agreed].
 func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkStatus {
 	inForce := c.Keepers()
 	reports := report(ctx, inForce, timeout, c.Via)
@@ -36,7 +37,6 @@ func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkS
 			furthest = report.GetStatus()
 		}
 	}
-	status.Epoch, status.Now = furthest.GetEpoch(), furthest.GetNow()
 	counted := countedBy(furthest)
 	if !status.GetReady() {
 		// Without a quorum, each waits for the keepers that its own disk names.
@@ -45,6 +45,8 @@ func (c *Client) Survey(ctx context.Context, timeout time.Duration) *pb.NetworkS
 		}
 	}
 	status.Leaving = reportOn(protocol.KeepersNotIn(union(counted, inForce), keepers))
+	agreed, _ := Agreed(status)
+	status.Epoch, status.Now = agreed.GetEpoch(), agreed.GetNow()
 	return status
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/keeper"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/setup/config"
@@ -62,7 +63,8 @@ answers. What could be copied is kept.` + placeHelp,
 		if err != nil {
 			return err
 		}
-		expected := slices.DeleteFunc(slices.Clone(furthestOf(survey).GetBackups()), func(b *pb.Backup) bool { return b.GetId() == *replaces })
+		agreed, _ := client.Agreed(survey)
+		expected := slices.DeleteFunc(slices.Clone(agreed.GetBackups()), func(b *pb.Backup) bool { return b.GetId() == *replaces })
 		if err := backup.CheckInPlace(args[0], *data, expected, *verify); err != nil {
 			return badIfDamaged(err)
 		}
@@ -130,12 +132,16 @@ func surveyKeepers(ctx context.Context, file *networkFile) (*pb.NetworkStatus, e
 
 // witnessOf returns how far a backup must reach: to the latest epoch and order that any keeper knows, so that none can hide one.
 func witnessOf(survey *pb.NetworkStatus) *pb.GetStatusResponse {
-	furthest := furthestOf(survey)
-	witness := &pb.GetStatusResponse{Term: furthest.GetTerm(), Commit: furthest.GetCommit(), Epoch: new(pb.Epoch)}
+	var furthest *pb.GetStatusResponse
+	witness := &pb.GetStatusResponse{Epoch: new(pb.Epoch)}
 	for _, report := range reportsOf(survey) {
+		if s := report.GetStatus(); furthest == nil || s.GetApplied() > furthest.GetApplied() {
+			furthest = s
+		}
 		witness.Epoch.Number = max(witness.GetEpoch().GetNumber(), report.GetStatus().GetEpoch().GetNumber())
 		witness.BookedIndex = max(witness.GetBookedIndex(), report.GetStatus().GetBookedIndex())
 	}
+	witness.Term, witness.Commit = furthest.GetTerm(), furthest.GetCommit()
 	return witness
 }
 

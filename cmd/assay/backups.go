@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/assay/client"
 	"kestrelgrid.example/assay/internal/ledger"
 	"kestrelgrid.example/assay/internal/operator"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
@@ -115,25 +116,15 @@ func printListedBackups(cmd *cobra.Command, o operator.Operator, before string) 
 const placeholderNote = "Backup 0 stands for one that has not caught up yet, and payments wait for it. Give keepers a --backup " +
 	"and, from rules 7 on, run `assay backups add`. To go on with none, run `assay backups forget 0`."
 
-// furthestOf returns the status of the keeper that has applied most, or nil.
-func furthestOf(status *pb.NetworkStatus) (furthest *pb.GetStatusResponse) {
-	for _, report := range reportsOf(status) {
-		if s := report.GetStatus(); furthest == nil || s.GetApplied() > furthest.GetApplied() {
-			furthest = s
-		}
-	}
-	return furthest
-}
-
-// backupNotes says how far each backup reaches, by the keeper that has applied most, and what keeps any keeper from writing its own.
+// backupNotes says how far each backup reaches, and what keeps any keeper from writing its own.
 func backupNotes(status *pb.NetworkStatus) (notes []string) {
-	furthest := furthestOf(status)
-	known := operator.AsFedNow(furthest.GetBackups(), status)
+	agreed, _ := client.Agreed(status)
+	known := operator.AsFedNow(agreed.GetBackups(), status)
 	if status.GetReady() && len(known) == 0 {
 		notes = append(notes, "This network has no backup that payments wait for: give the keepers --backup, and run `assay backups add`.")
 	}
 	for _, b := range known {
-		notes = append(notes, describeBackup(b, furthest))
+		notes = append(notes, describeBackup(b, agreed))
 	}
 	for _, report := range reportsOf(status) {
 		if trouble := report.GetStatus().GetBackupTrouble(); trouble != "" {

@@ -64,6 +64,9 @@ It is 1 if a keeper serves a record of its own.`,
 			return err // the keepers had no time to answer
 		}
 		if *asJSON {
+			for _, note := range loneNotes(status) {
+				fmt.Fprintln(cmd.ErrOrStderr(), note)
+			}
 			err = printJSON(cmd, status)
 		} else {
 			if status.GetReady() {
@@ -162,11 +165,19 @@ func printStatus(w io.Writer, status *pb.NetworkStatus, relays *pb.RelayList, on
 	if bearing, known := operator.BearingOf(status, relays); known {
 		fmt.Fprintf(table, "\n%v\n", bearing)
 	}
-	notes = slices.Concat(notes, onRelays, faultNotes(status), diskNotes(status), debitNotes(status), backupNotes(status), checkerNotes(status))
+	notes = slices.Concat(notes, loneNotes(status), onRelays, faultNotes(status), diskNotes(status), debitNotes(status), backupNotes(status), checkerNotes(status))
 	if len(notes) > 0 {
 		fmt.Fprintf(table, "\n%s\n", strings.Join(notes, "\n"))
 	}
 	return table.Flush()
+}
+
+// loneNotes says so if no two keepers agree on something that is shown of the whole network.
+func loneNotes(status *pb.NetworkStatus) []string {
+	if _, lone := client.Agreed(status); lone != 0 {
+		return []string{fmt.Sprintf("The epoch, voters or backups shown are the word of keeper %d alone.", lone)}
+	}
+	return nil
 }
 
 // relayNotes says how many of the listed relays serve, if any is listed.

@@ -30,21 +30,21 @@ type Bearing struct {
 	Unconfirmed bool
 }
 
-// BearingOf describes the roster of the keeper that has applied most. It is false if no keeper with a disk has answered.
+// BearingOf describes the roster that keepers agree on. It is false if no keeper with a disk has answered.
 func BearingOf(status *pb.NetworkStatus, relays *pb.RelayList) (Bearing, bool) {
-	var furthest *pb.GetStatusResponse
+	var hasDisk, hasChanged bool
 	for _, report := range slices.Concat(status.GetKeepers(), status.GetLeaving()) {
-		if s := report.GetStatus(); s.GetDiskIndex() > 0 && len(s.GetMembers()) > 0 && s.GetApplied() >= furthest.GetApplied() {
-			furthest = s
-		}
+		s := report.GetStatus()
+		hasDisk = hasDisk || s.GetDiskIndex() > 0
+		hasChanged = hasChanged || cmp.Or(s.GetOrdered(), s.GetRoster()).GetGeneration() > setup.FirstGeneration
 	}
-	if furthest == nil {
+	agreed, _ := client.Agreed(status)
+	voters := agreed.GetMembers()
+	if !hasDisk || len(voters) == 0 {
 		return Bearing{}, false
 	}
-	voters := furthest.GetMembers()
-	hasChanged := cmp.Or(furthest.GetOrdered(), furthest.GetRoster()).GetGeneration() > setup.FirstGeneration
 	return Bearing{
-		Keepers: voters, Relays: relays, Rules: protocol.RulesOf(furthest.GetEpoch()),
+		Keepers: voters, Relays: relays, Rules: protocol.RulesOf(agreed.GetEpoch()),
 		Unconfirmed: hasChanged && countFollowing(status, voters) < followersNeeded(len(voters)),
 	}, true
 }

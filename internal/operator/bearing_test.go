@@ -81,7 +81,7 @@ func TestAGrownRosterBearsALiarOnceFiveOfSixHaveFollowed(t *testing.T) {
 		}
 		return status
 	}
-	for followers, want := range map[int]string{0: "can fork", 1: "provided that 5", 4: "provided that 5", 5: "cannot fork the record.", 6: "cannot fork the record."} {
+	for followers, want := range map[int]string{0: "can fork", 1: "can fork", 2: "provided that 5", 4: "provided that 5", 5: "cannot fork the record.", 6: "cannot fork the record."} {
 		if got, known := operator.BearingOf(survey(2, followers), nil); !known || !strings.Contains(got.String(), want) {
 			t.Errorf("with %d followers: %v", followers, got)
 		}

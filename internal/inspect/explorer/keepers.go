@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 
+	"kestrelgrid.example/assay/client"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
 )
@@ -25,9 +26,10 @@ func (x *Explorer) keepers(context.Context, *http.Request) (page, error) {
 	furthest := slices.MaxFunc(view.Reports, func(a, b *pb.NetworkStatus_Report) int {
 		return cmp.Compare(a.GetStatus().GetApplied(), b.GetStatus().GetApplied())
 	}).GetStatus()
+	agreed, _ := client.Agreed(survey)
 	for _, report := range view.Reports {
 		id, leaves := report.GetKeeper(), slices.Contains(survey.GetLeaving(), report)
-		if voters := furthest.GetMembers(); len(voters) > 0 && !slices.Contains(voters, id) {
+		if voters := agreed.GetMembers(); len(voters) > 0 && !slices.Contains(voters, id) {
 			if !leaves {
 				view.Awaited = append(view.Awaited, id)
 			}

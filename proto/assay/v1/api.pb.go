@@ -1810,7 +1810,7 @@ type NetworkStatus struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// At least one keeper is ready.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
-	// The open epoch and record time, from the keeper that has applied most.
+	// The open epoch and record time, the latest that two keepers share, or else those of the one that has applied most.
 	Epoch   *Epoch                  `protobuf:"bytes,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Now     int64                   `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`
 	Keepers []*NetworkStatus_Report `protobuf:"bytes,5,rep,name=keepers,proto3" json:"keepers,omitempty"`
