@@ -80,6 +80,7 @@ func (p payer) lastCheckpoint() (last *pb.Checkpoint) {
 	for item, err := range p.Client.ExportWithoutOpenings(p.t.Context(), p.Epoch().GetNumber()-1) {
 		last = get(item, err).GetAfter()
 	}
+	operator.AddNotes(last, protocol.NetworkID(p.Network), nil)
 	return last
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/support/canon"
 )
 
 func TestAReturnThatTheBankMayHaveForgottenBetweenTwoRunsIsNamed(t *testing.T) {
@@ -115,7 +116,7 @@ func TestDebitsThatRecordAndFolderHaveLostAreReadBackFromTheBank(t *testing.T) {
 	p.wantAllPaid(earned)
 }
 
-func TestALostFirstPayoutIsFoundByTheAddressKey(t *testing.T) {
+func TestALostFirstPayoutToAddressesIsFound(t *testing.T) {
 	t.Parallel()
 	p := newPayer(t, keepertest.New(t, keepertest.Options{}))
 	p.TakeAddresses(time.Millisecond)
@@ -133,6 +134,66 @@ func TestALostFirstPayoutIsFoundByTheAddressKey(t *testing.T) {
 	if sent, left := p.sentTo(p.Hosts), get(operator.Earners(t.Context(), p.Client)); !maps.Equal(sent, due) || len(left) > 0 {
 		t.Errorf("the bank sent %v for earnings of %v, and %d accounts have some left", sent, due, len(left))
 	}
+}
+
+func TestALostFirstPayoutWithNoAddressKeyIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	for name, since := range map[string]func(*payer){
+		"with no other change":     func(*payer) {},
+		"beside a new address key": func(p *payer) { p.TakeAddresses(time.Millisecond) },
+		"after another refounding": func(p *payer) {
+			p.settle()
+			p.Cluster = keepertest.New(p.t, keepertest.Options{From: p.lastCheckpoint()})
+			p.allow()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, _ := newPayerOwing(t, 1)
+			p.settle()
+			before := p.lastCheckpoint()
+			p.wantExit("pay && rm -r payouts", 0, "Sent 100")
+			p.Cluster = keepertest.New(t, keepertest.Options{From: before})
+			p.allow()
+			since(&p)
+			p.wantExit("pay", 4, `both lack the payout "payouts run 1"`)
+			p.wantExit("pay --reconcile && pay", 0, "is read back from the bank")
+			if left := get(operator.Earners(t.Context(), p.Client)); len(p.payments()) != 1 || len(left) > 0 {
+				t.Errorf("the bank has %+v, and %d accounts have earnings left", p.payments(), len(left))
+			}
+		})
+	}
+}
+
+func TestTwoLostPayoutsWithNoAddressKeyArePaidOnce(t *testing.T) {
+	t.Parallel()
+	p, earned := newPayerOwing(t, 1)
+	p.settle()
+	before := p.lastCheckpoint()
+	p.wantExit("pay", 0, "Sent 100")
+	p.earn("more", 1, func(int) uint64 { return 7 })
+	p.wantExit("pay && rm -r payouts", 0, "Sent 7")
+	p.Cluster = keepertest.New(t, keepertest.Options{From: before})
+	p.allow()
+	earned = append(earned, p.earn("more", 1, func(int) uint64 { return 7 })...)
+	p.wantExit("pay --reconcile", 0, `"payouts run 2" is read back from the bank`)
+	p.wantAllPaid(earned)
+}
+
+func TestALostPayoutOfAnEarlierReleaseIsFoundByTheFirstPayoutsHash(t *testing.T) {
+	t.Parallel()
+	p, earned := newPayerOwing(t, 1)
+	p.wantExit("pay && cp -a payouts copy", 0, "Sent 100")
+	earned = append(earned, p.earn("more", 1, func(int) uint64 { return 7 })...)
+	p.settle()
+	before, lineage := p.lastCheckpoint(), get(p.AsOperator().PastDebit(t.Context(), "payouts run 1")).GetContentHash()
+	p.wantExit("pay && rm -r payouts && mv copy payouts", 0, "Sent 7")
+	earlierID := canon.New("payment").Text("payouts run 2").Bytes(earned[1].Key).Bytes(lineage[:16]).Sum()[:16]
+	p.wantExit(fmt.Sprintf("sed -i s/%s/%x/ bank.log", p.payments()[1].id, earlierID), 0, "")
+	p.Cluster = keepertest.New(t, keepertest.Options{From: before})
+	p.allow()
+	p.wantExit("pay --reconcile", 0, `"payouts run 2" is read back from the bank`)
+	p.wantAllPaid(earned)
 }
 
 // The first call to send outlives its run, and waits at a gate. It holds a lock, by which a later call sees it.

@@ -70,6 +70,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [Private payout addresses](private-addresses.md) | A salted tag with two encrypted copies, and an address key that carries its forerunner's secret. |
 | [Who may read an address](readers-of-addresses.md) | It is judged from the record wherever one is encrypted or admitted. The spare ends with the operator's key. |
 | [One judge for every order](one-judge.md) | Each field of an order has a guard, which sees it as it is sent and before it is drafted. |
+| [A founder leaves notes in the genesis](founding-notes.md) | Keys' roles and payments' IDs outlast a refounding, with no new field. |
 | [An order's ID belongs to its key's role](roles.md) | No key takes or voids another role's ID, and a repeat stays safe. |
 | [Only an order lists a backup](listed-backups.md) | Two feeders' words release a payment, and a refounding checks receipts. |
 | [Safe by default](safe-by-default.md) | A payment needs a backup and a delay, and a refounding evidence, unless the operator waives them. The guide keeps two backups. |

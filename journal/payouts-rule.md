@@ -73,13 +73,12 @@ Seven ways to pay twice or never were left, from three causes. `deploy/payout_lo
 
 The bank's silence on a sent payment passed for "it never came back". If a bank may forget an ID at the end of its watch, a return just before that looks the same as none to every run, so no rule can find it. So the bank must now keep a return for the watch too. Then runs that are less than a watch apart see every return, and after a longer gap the payments are named.
 
-**Only the bank knew.** A debit that a refounding and the folder had both lost was planned anew, under IDs that covered its amount and the new network. An ID now covers only the payout's number, the account and a *lineage* that refoundings inherit: the first address key, or else the first payout's hash. So the bank can be asked about a payout that nothing else remembers. A question to the operator after every refounding lost, since nobody can answer it without those IDs.
+**Only the bank knew.** A debit that a refounding and the folder had both lost was planned anew, under IDs that covered its amount and the new network. An ID now covers only the payout's number, the account and a *lineage* that refoundings inherit: at first the first address key, or else the first payout's hash, and now [the first network's ID](founding-notes.md). So the bank can be asked about a payout that nothing else remembers. A question to the operator after every refounding lost, since nobody can answer it without those IDs.
 
 It costs a rewrite of each watched file in every run, a second look-up for each old payment that is sent, and one question for each account until a network's first payout. Files have format 3.
 
 ## What it cannot do
 
 - If the bank forgets an ID within the watch, and the folder has no word of it either, the payment is sent again.
-- If the backup has neither an address key nor a payout, the new network inherits nothing that sets it apart from a stranger with the same hosts. IDs that found its lost payout would be that stranger's too (`TestTwoNetworksPayThroughOneBank`). `TestKnownIssueALostFirstPayoutWithNoAddressKeyIsPaidAgain` shows it.
-- Nor is a lost payout found if an earlier release made it, if the bank has forgotten it, or if it follows a lost one of which the bank has nothing.
+- A lost payout is not found if version 7 made it, if the bank has forgotten it, or if it follows a lost one of which the bank has nothing.
 - A file that was lost before this release first ran looks like one that was removed on purpose.

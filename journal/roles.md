@@ -63,6 +63,6 @@ A key kept its role when its rights changed, but not through a revocation. And i
 | Doubt each order beside one of a role that the key could have had | A thief of a deposit key could then hold up a service that also rewards. |
 | **Read each key's last grant from the past orders** | The keepers enforce the result, also for programs that sign their own orders. |
 
-A new key gets the role of the keys that last had its first right. If they had several, or that of the payouts, the command asks for `--role`. So a new key's grant reads all past orders, unless it has a `--role`. A refounding has no past orders to read, and prints each grant with its role.
+A new key gets the role of the keys that last had its first right. If they had several, or that of the payouts, the command asks for `--role`. So a new key's grant reads all past orders, unless it has a `--role`. A refounded network has none of the old orders, so [its genesis notes each key's last grant](founding-notes.md).
 
 `TestNeitherARevocationNorASuccessorReopensAServicesIDs` and `TestANewKeysRoleIsNotGuessed` show it.

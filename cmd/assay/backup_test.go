@@ -200,7 +200,7 @@ func TestASurvivorBringsTheOrdersThatASingleCopyLacks(t *testing.T) {
 		said, err := outputOf(initCommand(), append(flags, "--dir", string(layout), "--force", "--from-backup", folder, "--deal", "127.0.0.1:7410")...)
 		noError(t, err)
 		_, genesis, err := (&networkFile{layout.Network()}).readWithGenesis("")
-		if err != nil || len(genesis.GetOrders()) != orders || !strings.Contains(said, "did NOT wait") {
+		if err != nil || len(operator.WithoutNotes(genesis.GetOrders())) != orders || !strings.Contains(said, "did NOT wait") {
 			t.Errorf("with %v it has the orders %v, and says %q (%v)", flags, genesis.GetOrders(), said, err)
 		}
 	}
@@ -310,7 +310,7 @@ func TestTheVeryLastOrderReachesACopyAndARefounding(t *testing.T) {
 		_, err := outputOf(initCommand(), append(flags, "--dir", string(layout), "--force", "--deal", "127.0.0.1:7410")...)
 		noError(t, err)
 		_, genesis, err := (&networkFile{layout.Network()}).readWithGenesis("")
-		if err != nil || len(genesis.GetOrders()) != 1 {
+		if err != nil || len(operator.WithoutNotes(genesis.GetOrders())) != 1 {
 			t.Errorf("with %v it has the orders %v (%v)", flags, genesis.GetOrders(), err)
 		}
 	}

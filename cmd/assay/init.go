@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,7 +69,8 @@ where that is longer, and the claims of the open epoch are refunded. It says how
 the copy reaches. That is refused if it lacks a debit in --receipts or an order in
 --confirmed, or ends over 20 s before --ended. Nothing else shows that a copy is
 the last, so it needs one of the first two, or --waive evidence. Its balances must
-follow from what the keepers of its network have signed, so give --old-network-id.`,
+follow from what the keepers of its network have signed. To show which network that
+is, it needs --old-network-id, the files of its payouts in --receipts, or two survivors.`,
 		Example: `  assay init --dir market --hosts hosts.csv --sites ams,ams,fra,fra,lon,lon $(cat k[1-6].invitation)
   assay init --dir trial --hosts hosts.csv --deal 127.0.0.1:74{1..6}0`,
 		Args: cobra.RangeArgs(1, protocol.MaxKeepers),
@@ -182,11 +184,12 @@ func (f *initFlags) start(cmd *cobra.Command) (start *operator.Start, report str
 		return nil, "", err
 	}
 	f.onTrust = !slices.Contains(needed, operator.Evidence)
-	start, report, err = f.succeed(cmd.Context())
+	books, err := f.replay(cmd.Context())
 	if err != nil {
 		return nil, "", badIfDamaged(err)
 	}
-	if err := f.checkHasEvidence(); err != nil {
+	start, report, err = f.takeOver(books)
+	if err := cmp.Or(err, f.checkHasEvidence(books)); err != nil {
 		return nil, "", err
 	}
 	kind := start.Params.GetPuzzle()

@@ -87,6 +87,11 @@ type checkedBooks struct {
 	backup.Books
 	// name is the old network's, and checked is a sentence on the evidence.
 	name, checked string
+	// networkID is the old network's, and granting has its orders on grants.
+	networkID []byte
+	granting  []*pb.Order
+	// isRecognised is set if more than its own files show which network this is.
+	isRecognised bool
 }
 
 func (r remains) replay(ctx context.Context) (checkedBooks, error) {
@@ -95,8 +100,8 @@ func (r remains) replay(ctx context.Context) (checkedBooks, error) {
 		return checkedBooks{}, err
 	}
 	defer b.Close()
-	whose, err := r.checkNetwork(b.Network)
-	if err != nil {
+	id := protocol.NetworkID(b.Network)
+	if err := r.checkNetwork(id); err != nil {
 		return checkedBooks{}, err
 	}
 	if err := r.salvage(ctx, b); err != nil {
@@ -110,7 +115,18 @@ func (r remains) replay(ctx context.Context) (checkedBooks, error) {
 		return checkedBooks{}, err
 	}
 	checked, err := r.checkEvidence(books.Checkpoint, operator.IndexOrders(books.Checkpoint, b.RowsOf(ctx)))
-	return checkedBooks{books, b.Network.GetName(), checked + whose}, err
+	if err != nil {
+		return checkedBooks{}, err
+	}
+	isRecognised, err := r.recognises(id)
+	if err != nil {
+		return checkedBooks{}, err
+	}
+	if !isRecognised {
+		checked += fmt.Sprintf("It is of the network %x. See that hosts joined by that ID, or give --old-network-id.\n", id)
+	}
+	granting, err := b.Granting(ctx, books)
+	return checkedBooks{Books: books, name: b.Network.GetName(), checked: checked, networkID: id, granting: granting, isRecognised: isRecognised}, err
 }
 
 // salvage adds to a backup what the survivors have.
@@ -129,13 +145,9 @@ func (r remains) salvage(ctx context.Context, b *backup.Backup) (err error) {
 	return nil
 }
 
-// succeed returns the first state of a network that is founded from a backup and from what is left of keepers' data folders.
+// takeOver returns the first state of a network that is founded from the books that replay has given.
 // The report says in sentences how far that state reaches.
-func (r remains) succeed(ctx context.Context) (start *operator.Start, report string, _ error) {
-	books, err := r.replay(ctx)
-	if err != nil {
-		return nil, "", err
-	}
+func (r remains) takeOver(books checkedBooks) (start *operator.Start, report string, _ error) {
 	if err := r.checkReach(books.Books); err != nil {
 		return nil, "", err
 	}
@@ -145,6 +157,7 @@ func (r remains) succeed(ctx context.Context) (start *operator.Start, report str
 		report += fmt.Sprintf("Owners' tokens do not pass on, so owners must make new ones. The old network had %d.\n", ended)
 	}
 	books.AddressKeys = address.WithSpareEnded(books.GetAddressKeys())
+	operator.AddNotes(books.Checkpoint, books.networkID, books.granting)
 	start = operator.Succeeding(books.Checkpoint)
 	switch {
 	case books.Awaited:

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -27,7 +28,6 @@ import (
 	"kestrelgrid.example/assay/internal/storage/archive"
 	"kestrelgrid.example/assay/internal/storage/disk"
 	"kestrelgrid.example/assay/internal/storage/wal"
-	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 	"kestrelgrid.example/assay/protocol"
@@ -73,7 +73,7 @@ func TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord(t *testing.T)
 		layout := setup.Layout(t.TempDir())
 		_, err := outputOf(initCommand(), append(flags, "--survivor", one, "--dir", string(layout), "--force", "--from-backup", folder, "--deal", "127.0.0.1:7410")...)
 		noError(t, err)
-		if _, genesis, err := (&networkFile{layout.Network()}).readWithGenesis(""); err != nil || len(genesis.GetOrders()) != orders {
+		if _, genesis, err := (&networkFile{layout.Network()}).readWithGenesis(""); err != nil || len(operator.WithoutNotes(genesis.GetOrders())) != orders {
 			t.Errorf("with %v it has the orders %v (%v)", flags, genesis.GetOrders(), err)
 		}
 	}
@@ -86,6 +86,7 @@ func TestADoubtfulOrderTakesAMajorityOfSurvivorsOrTheOperatorsWord(t *testing.T)
 	expect(0, "--last-entry", fmt.Sprint(entry-1))
 	expect(1, "--last-entry", fmt.Sprint(entry))
 	expect(1, "--survivor", other)
+	expect(1, "--survivor", other, "--waive=", "--confirmed", "last-debit") // two survivors show whose backup it is
 }
 
 func TestABackupWhoseLogIsDeletedDoesNotPassForOneThatNobodyWaitedFor(t *testing.T) {
@@ -310,7 +311,7 @@ func TestInitTakesAForgedEndingOnlyWithTheWaiver(t *testing.T) {
 	noError(t, errors.Join(b.Close(), os.RemoveAll(filepath.Join(folder, "entries"))))
 	found := func(waived string) error {
 		_, err := outputOf(initCommand(), "--waive="+waived, "--dir", t.TempDir(), "--force", "--from-backup", folder,
-			"--confirmed", "last", "--ended", time.Unix(1, 0).Format(time.RFC3339), "--deal", "127.0.0.1:7410")
+			"--old-network-id", fmt.Sprintf("%x", protocol.NetworkID(c.Network)), "--confirmed", "last", "--ended", time.Unix(1, 0).Format(time.RFC3339), "--deal", "127.0.0.1:7410")
 		return err
 	}
 	noError(t, found(""))
@@ -323,11 +324,32 @@ func TestInitTakesAForgedEndingOnlyWithTheWaiver(t *testing.T) {
 	noError(t, found("evidence"))
 }
 
-func TestKnownIssueAFaultyFeedersForgeryFoundsANetwork(t *testing.T) {
+func TestAFaultyFeedersOwnNetworkFoundsNone(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
-	err := foundOnAnothersBackup(t, func(*pb.Network) []string { return nil })
-	knownbug.Want(t, err != nil, "with no --old-network-id, the backup of any network founds a new one")
+	c, folder := withListedBackup(t)
+	expectOn(t, c, creditCommand(), 0, "1 credited now", "--id", "last", "host-0", "7")
+	c.Stop(1)
+	own, madeUp := c.Layout.Data(1), fmt.Sprintf("%x", protocol.NetworkID(c.Network))
+	// payoutsOf returns a folder with a payout that took nothing, so that every backup has its debit.
+	payoutsOf := func(network string) string {
+		dir := t.TempDir()
+		heading := fmt.Sprintf(`{"format":3,"id":"payouts run 1","number":1,"rows":0,"debited":true,"network":%q}`+"\n", network)
+		noError(t, os.WriteFile(filepath.Join(dir, "00000001.payout"), []byte(heading), 0o600))
+		return dir
+	}
+	found := func(flags ...string) error {
+		args := []string{"--waive=", "--dir", t.TempDir(), "--force", "--from-backup", folder, "--confirmed", "last", "--ended", time.Unix(1, 0).Format(time.RFC3339)}
+		_, err := outputOf(initCommand(), slices.Concat(args, flags, []string{"--deal", "127.0.0.1:7410"})...)
+		return err
+	}
+	for _, flags := range [][]string{nil, {"--survivor", own}, {"--survivor", own, "--survivor", own}, {"--receipts", payoutsOf(strings.Repeat("ab", 32))}} {
+		if err := found(flags...); !errors.Is(err, operator.ErrUnguarded) || strings.Contains(err.Error(), madeUp) {
+			t.Errorf("with %v, init says %v", flags, err)
+		}
+	}
+	noError(t, found("--receipts", payoutsOf(madeUp)))
+	noError(t, found("--waive=evidence"))
 }
 
 func TestANetworkOfEarlierRulesIsNotToldToListItsBackups(t *testing.T) {
@@ -398,4 +420,13 @@ func TestInitGivesEachKeeperOneOfTwoBackups(t *testing.T) {
 			t.Errorf("keeper %d feeds %q (%v)", i+1, fed, err)
 		}
 	}
+}
+
+// succeed does what init does with a backup, but for demanding evidence.
+func (r remains) succeed(ctx context.Context) (start *operator.Start, report string, _ error) {
+	books, err := r.replay(ctx)
+	if err != nil {
+		return nil, "", err
+	}
+	return r.takeOver(books)
 }

@@ -8,38 +8,71 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/operator/csvfile"
 	"kestrelgrid.example/assay/internal/operator/payout"
+	"kestrelgrid.example/assay/internal/setup"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
-	"kestrelgrid.example/assay/protocol"
 )
 
 // mostNamed is how many orders a message names.
 const mostNamed = 5
 
 // checkHasEvidence refuses to take a copy on trust.
-func (r remains) checkHasEvidence() error {
-	if r.onTrust || len(r.receipts)+len(r.confirmed) > 0 {
+func (r remains) checkHasEvidence(books checkedBooks) error {
+	switch {
+	case r.onTrust:
 		return nil
+	case len(r.receipts)+len(r.confirmed) == 0:
+		return operator.Evidence.Lacking("nothing shows that this copy has the last confirmed orders: " +
+			"give --receipts the folder of your payouts, and --confirmed the ID of your last deposit")
+	case !books.isRecognised:
+		// It withholds the backup's own ID, which would be pasted into the flag.
+		return operator.Evidence.Lacking("nothing shows that this is a backup of your network, and a faulty keeper can have put one of its own there: " +
+			"give --old-network-id the ID that you published for hosts to join by")
 	}
-	return operator.Evidence.Lacking("nothing shows that this copy has the last confirmed orders: " +
-		"give --receipts the folder of your payouts, and --confirmed the ID of your last deposit")
+	return nil
 }
 
-// checkNetwork refuses a backup of another network, whose own keys could have signed anything. If it cannot tell, it returns a sentence.
-func (r remains) checkNetwork(network *pb.Network) (string, error) {
-	id := hex.EncodeToString(protocol.NetworkID(network))
-	switch {
-	case r.networkID == "":
-		return fmt.Sprintf("It is of the network %s. See that hosts joined by that ID, or give --old-network-id.\n", id), nil
-	case !strings.EqualFold(r.networkID, id):
-		return "", fmt.Errorf("--old-network-id: this is a backup of the network %s, and not of %.80q", id, r.networkID)
+// checkNetwork refuses a backup of another network than the operator has named.
+func (r remains) checkNetwork(id []byte) error {
+	if r.networkID != "" && !strings.EqualFold(r.networkID, hex.EncodeToString(id)) {
+		return fmt.Errorf("--old-network-id: this is a backup of the network %x, and not of %.80q", id, r.networkID)
 	}
-	return "", nil
+	return nil
+}
+
+// recognises reports whether something that no one keeper can have written names the backup's network, whose keys could sign anything.
+// By then checkNetwork has compared the operator's word, and salvage the survivors'.
+func (r remains) recognises(id []byte) (bool, error) {
+	keepers := map[uint64]bool{}
+	for _, data := range r.survivors {
+		keeper, err := setup.KeeperOf(data)
+		if err != nil {
+			return false, err
+		}
+		keepers[keeper] = true
+	}
+	if r.networkID != "" || len(keepers) > 1 {
+		return true, nil
+	}
+	receipts, err := r.allReceipts()
+	return slices.ContainsFunc(receipts, func(paid operator.Receipt) bool { return paid.Network == hex.EncodeToString(id) }), err
+}
+
+func (r remains) allReceipts() (receipts []operator.Receipt, _ error) {
+	for _, path := range r.receipts {
+		found, err := readReceipts(path)
+		if err != nil {
+			return nil, fmt.Errorf("--receipts: %w", err)
+		}
+		receipts = append(receipts, found...)
+	}
+	return receipts, nil
 }
 
 // checkSigned can be waived, since one damaged epoch must not keep the only backup from founding a network.
@@ -55,13 +88,9 @@ func (r remains) checkSigned(ctx context.Context, b *backup.Backup, books backup
 
 // checkEvidence refuses books that lack an order which the operator knows to have succeeded. It returns a sentence on what it has checked.
 func (r remains) checkEvidence(books *pb.Checkpoint, done operator.PastOrders) (string, error) {
-	var receipts []operator.Receipt
-	for _, path := range r.receipts {
-		found, err := readReceipts(path)
-		if err != nil {
-			return "", fmt.Errorf("--receipts: %w", err)
-		}
-		receipts = append(receipts, found...)
+	receipts, err := r.allReceipts()
+	if err != nil {
+		return "", err
 	}
 	var lacked []string
 	for _, receipt := range receipts {
@@ -136,7 +165,7 @@ func describeReach(books *pb.Checkpoint) string {
 	if books.GetStamp() > 0 {
 		text += ", of " + utcText(books.GetStamp())
 	}
-	orders := books.GetOrders()
+	orders := operator.WithoutNotes(books.GetOrders())
 	if len(orders) == 0 {
 		return text + ". It has no order of the operator's."
 	}

@@ -11,9 +11,11 @@ import (
 
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
+	"kestrelgrid.example/assay/internal/operator/backup"
 	"kestrelgrid.example/assay/internal/support/knownbug"
 	"kestrelgrid.example/assay/internal/support/testmode"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 // waiveNothing overrides the standing waiver that these tests run under.
@@ -70,6 +72,15 @@ func foundFromSnapshot(t *testing.T, snapshot string, taken time.Time, flags ...
 	return outputOf(initCommand(), append(flags, "--dir", t.TempDir(), "--force", "--from-backup", snapshot, "--ended", ended, "--deal", "127.0.0.1:7410")...)
 }
 
+// naming returns the flag that names a backup's network.
+func naming(t *testing.T, folder string) string {
+	t.Helper()
+	b, err := backup.Open(folder)
+	noError(t, err)
+	defer b.Close()
+	return "--old-network-id=" + hex.EncodeToString(protocol.NetworkID(b.Network))
+}
+
 func TestARefoundingNeedsEvidenceOrTheOperatorsWord(t *testing.T) {
 	testmode.Full(t)
 	t.Parallel()
@@ -77,7 +88,7 @@ func TestARefoundingNeedsEvidenceOrTheOperatorsWord(t *testing.T) {
 	if _, err := foundFromSnapshot(t, snapshot, taken, waiveNothing); !errors.Is(err, operator.ErrUnguarded) {
 		t.Errorf("with no evidence, init says %v", err)
 	}
-	for _, flags := range [][]string{{"--waive=evidence"}, {waiveNothing, "--confirmed", "first-debit"}} {
+	for _, flags := range [][]string{{"--waive=evidence"}, {waiveNothing, "--confirmed", "first-debit", naming(t, snapshot)}} {
 		_, err := foundFromSnapshot(t, snapshot, taken, flags...)
 		noError(t, err)
 	}
@@ -94,7 +105,7 @@ func TestKnownIssueACopyOfTheLastSecondsLacksAHostsOrder(t *testing.T) {
 	noError(t, os.CopyFS(snapshot, os.DirFS(folder)))
 	c.Start(1)
 	shopOn(t, c, nil).do("host withdraw 5")
-	said, err := foundFromSnapshot(t, snapshot, taken, waiveNothing, "--confirmed", "last-deposit")
+	said, err := foundFromSnapshot(t, snapshot, taken, waiveNothing, "--confirmed", "last-deposit", naming(t, snapshot))
 	knownbug.Want(t, err != nil, "a copy that lacks a confirmed withdrawal founds a network: %s", strings.SplitN(said, "\n", 2)[0])
 }
 

@@ -17,7 +17,7 @@ import (
 // chooseRoles gives each grant that names no role the one that its key has, or last had. A new key succeeds those with its first right.
 func (o Operator) chooseRoles(ctx context.Context, now *pb.GetSettingsResponse, grants []*pb.Grant) (err error) {
 	rules := protocol.RulesOf(now.GetEpoch())
-	var last map[string]*pb.Grant
+	var last lastGrants
 	for _, next := range grants {
 		if rules < protocol.Version7 || next.GetRole() != "" || len(next.GetRights()) == 0 {
 			continue
@@ -27,7 +27,7 @@ func (o Operator) chooseRoles(ctx context.Context, now *pb.GetSettingsResponse, 
 			continue
 		}
 		if last == nil {
-			if last, err = o.lastGrants(ctx, now); err != nil {
+			if last, err = o.readLastGrants(ctx, now); err != nil {
 				return fmt.Errorf("the past orders, which show the role of key %x, cannot be read; --role needs none of them: %w", next.GetKey(), err)
 			}
 		}
@@ -49,7 +49,7 @@ func keepRole(rules uint32, earlier, next *pb.Grant) {
 
 // inheritRole gives a new key the role of the keys with its first right. A role that is named after no right is the operator's to give.
 // So is that of the payouts to a key that may not debit, since its thief could take their IDs.
-func inheritRole(rules uint32, last map[string]*pb.Grant, next *pb.Grant) error {
+func inheritRole(rules uint32, last lastGrants, next *pb.Grant) error {
 	had, own := map[string]bool{}, protocol.RoleOf(rules, next)
 	for _, g := range last {
 		role, firstRight := protocol.RoleOf(rules, g), protocol.RoleOf(rules, &pb.Grant{Rights: g.GetRights()})
@@ -78,15 +78,26 @@ func isNamedAfterARight(role string) bool {
 	return false
 }
 
-// lastGrants returns, by key, the last grant with any right that each key has had on this network.
-func (o Operator) lastGrants(ctx context.Context, now *pb.GetSettingsResponse) (map[string]*pb.Grant, error) {
-	last := map[string]*pb.Grant{}
-	add := func(grants []*pb.Grant, paymentsKey []byte) {
-		for _, g := range append(slices.Clone(grants), protocol.FindGrant(grants, paymentsKey, paymentsKey)) {
-			if len(g.GetRights()) > 0 {
-				last[string(g.GetKey())] = g
-			}
+// lastGrants has, by key, the last grant with any right that each key has had.
+type lastGrants map[string]*pb.Grant
+
+func (last lastGrants) add(grants []*pb.Grant, paymentsKey []byte) {
+	for _, g := range append(slices.Clone(grants), protocol.FindGrant(grants, paymentsKey, paymentsKey)) {
+		if len(g.GetRights()) > 0 {
+			last[string(g.GetKey())] = g
 		}
+	}
+}
+
+// readLastGrants reads those of this network, and of all that it was founded from.
+func (o Operator) readLastGrants(ctx context.Context, now *pb.GetSettingsResponse) (lastGrants, error) {
+	notes, err := o.readNotes(ctx, grantNote)
+	if err != nil {
+		return nil, err
+	}
+	last := lastGrants{}
+	for _, note := range notes {
+		last.addNoted(note)
 	}
 	for summary, err := range o.Client.Orders(ctx, 0, 0) {
 		if err != nil {
@@ -98,9 +109,9 @@ func (o Operator) lastGrants(ctx context.Context, now *pb.GetSettingsResponse) (
 				return nil, err
 			}
 		}
-		add(order.GetGrants(), order.GetPaymentsKey())
+		last.add(order.GetGrants(), order.GetPaymentsKey())
 	}
-	add(now.GetGrants(), now.GetPaymentsKey())
+	last.add(now.GetGrants(), now.GetPaymentsKey())
 	return last, nil
 }
 

@@ -20,6 +20,8 @@ type Receipt struct {
 	Rows []csvfile.Amount
 	// Given has all the debit's rows, with those that it left out, if they are known.
 	Given []csvfile.Amount
+	// Network is the ID in hex of a network that has had the debit, if one is known.
+	Network string
 }
 
 // DebitAsBefore is Transfer for a debit that has a receipt already, whose rows may have been paid. If the record lacks the

@@ -41,7 +41,7 @@ Testers, which are models, had found or read these. [The design](../payouts-rule
 | A return hid what version 7 only took to be sent. | Its time shows the guess. | `TestAReturnHidesNothingThatVersion7OnlyTookToBeSent` |
 | `--send` in a timer paid twice, and `--settled` never. | An answer counts once. | `TestAnAnswerLeftInTheTimerCountsOnce` |
 | An old copy sent what was paid by hand. | The record has the `--settled`. | `TestAnOldCopySendsNothingThatWasSettled` |
-| A debit that record and folder had lost was paid again. | It is read back from the bank. | `TestDebitsThatRecordAndFolderHaveLostAreReadBackFromTheBank`, `TestALostFirstPayoutIsFoundByTheAddressKey` |
+| A debit that record and folder had lost was paid again. | It is read back from the bank. | `TestDebitsThatRecordAndFolderHaveLostAreReadBackFromTheBank`, `TestALostFirstPayoutToAddressesIsFound` |
 | Two calls overlapped once the folder was replaced. | Its parent is locked too. | `TestCallsOfTheBankDoNotOverlapOnceTheFolderIsReplaced` |
 
 The new faults in the seeded test found one more: `--return-to` with the payment's own key failed once that account had closed.

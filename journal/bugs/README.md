@@ -505,3 +505,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 137, 139 | [A repeat, a feed and a page that said what was not so](three-answers-to-readers.md) |
 | new | [A path that had mended stayed in its pause](a-mended-path-stayed-paused.md) |
 | new | [One keeper falsified what `assay status` said of the network](status-took-one-keepers-word.md) |
+| new | [A refounding forgot roles, and the IDs of lost payouts](a-refounding-forgot-roles-and-payouts.md) |

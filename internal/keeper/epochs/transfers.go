@@ -6,7 +6,12 @@ import (
 )
 
 // Transfers returns the orders that moved funds in an epoch. It reads the epoch's whole log.
-func (s *Store) Transfers(number uint64) (orders []*pb.Order, _ error) {
+func (s *Store) Transfers(number uint64) ([]*pb.Order, error) {
+	return s.WholeOrders(number, func(o *pb.Order) bool { return len(o.GetTransfers()) > 0 })
+}
+
+// WholeOrders returns those of an epoch's orders that are wanted, as they were given. It reads the epoch's whole log.
+func (s *Store) WholeOrders(number uint64, wanted func(*pb.Order) bool) (orders []*pb.Order, _ error) {
 	end, err := s.End(number)
 	if err != nil {
 		return nil, err
@@ -19,7 +24,7 @@ func (s *Store) Transfers(number uint64) (orders []*pb.Order, _ error) {
 		}
 		for _, command := range entry.GetBatch().GetCommands() {
 			o := command.GetOrder()
-			if len(o.GetTransfers()) > 0 && sought[protocol.KeyOfOrder(o)] {
+			if wanted(o) && sought[protocol.KeyOfOrder(o)] {
 				orders = append(orders, o)
 				delete(sought, protocol.KeyOfOrder(o))
 			}

@@ -43,25 +43,33 @@ func (b *Backup) RowsOf(ctx context.Context) func(*pb.PastOrder) (*pb.Order, err
 			return nil, nil
 		}
 		if epoch != read {
-			found, err := b.transfersFrom(ctx, epoch)
+			found, err := b.ordersFrom(ctx, epoch, func(o *pb.Order) bool { return len(o.GetTransfers()) > 0 })
 			if err != nil {
 				return nil, fmt.Errorf("epoch %d is needed to check the order %q: %w", past.GetEpoch(), past.GetId(), err)
 			}
 			read, orders = epoch, found
 		}
-		for _, o := range orders {
-			if o.GetId() == past.GetId() && protocol.KeyOfOrder(o) == protocol.KeyOfPastOrder(past) {
-				return o, nil
-			}
-		}
-		return nil, nil
+		return findOrder(orders, past), nil
 	}
 }
 
-// transfersFrom is Transfers, but for an epoch after the last it returns all in the log, refused ones too.
-func (b *Backup) transfersFrom(ctx context.Context, epoch uint64) (orders []*pb.Order, _ error) {
+func findOrder(orders []*pb.Order, past *pb.PastOrder) *pb.Order {
+	for _, o := range orders {
+		if o.GetId() == past.GetId() && protocol.KeyOfOrder(o) == protocol.KeyOfPastOrder(past) {
+			return o
+		}
+	}
+	return nil
+}
+
+// ordersFrom returns those of an epoch's orders that are wanted. For an epoch after the last it returns all in the log, refused ones too.
+func (b *Backup) ordersFrom(ctx context.Context, epoch uint64, wanted func(*pb.Order) bool) (orders []*pb.Order, _ error) {
 	if epoch <= b.Epoch {
-		return b.Transfers(epoch)
+		store, err := b.storeWith(epoch)
+		if err != nil {
+			return nil, err
+		}
+		return store.WholeOrders(epoch, wanted)
 	}
 	last, err := b.Checkpoint()
 	if err != nil {
@@ -69,7 +77,7 @@ func (b *Backup) transfersFrom(ctx context.Context, epoch uint64) (orders []*pb.
 	}
 	_, err = b.readAll(ctx, last, func(e consensus.Entry) error {
 		for _, c := range ordersIn(e) {
-			if len(c.GetOrder().GetTransfers()) > 0 {
+			if wanted(c.GetOrder()) {
 				orders = append(orders, c.GetOrder())
 			}
 		}

@@ -32,6 +32,8 @@ type Books struct {
 
 	// challenged is set if the log has the keepers' signature of the last epoch's ending.
 	challenged bool
+	// unsettled has the orders of the open epoch.
+	unsettled []*pb.OrderSummary
 }
 
 // Books replays the log that follows the backup's last epoch.
@@ -54,8 +56,9 @@ func (b *Backup) Books(ctx context.Context) (Books, error) {
 		return Books{}, err
 	}
 	challenged := b.wasChallenged(last, replayed.View())
+	unsettled := replayed.View().Orders()
 	books, err := b.booksOf(ctx, last, replayed, b.doubtsAbout(ofTail, replayed.View().Roster()))
-	books.challenged = challenged
+	books.challenged, books.unsettled = challenged, unsettled
 	return books, err
 }
 

@@ -239,5 +239,5 @@ func ReceiptIn(path string) (operator.Receipt, error) {
 	if err != nil || !p.Debited || p.GuessedID {
 		return operator.Receipt{}, err
 	}
-	return operator.Receipt{ID: p.ID, Rows: rowsOf(p.taken()), Given: rowsOf(p.payments)}, nil
+	return operator.Receipt{ID: p.ID, Rows: rowsOf(p.taken()), Given: rowsOf(p.payments), Network: p.Network}, nil
 }

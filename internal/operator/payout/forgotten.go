@@ -49,8 +49,8 @@ func (r *run) finishForgotten(ctx context.Context) error {
 
 // askForNext returns what the bank has of the payout after the last, or nil.
 func (r *run) askForNext(ctx context.Context) (*payout, error) {
-	lineage, err := r.lineage(ctx)
-	if lineage == nil {
+	lineages, err := r.lineages(ctx)
+	if err != nil {
 		return nil, err
 	}
 	now, unread := r.Payer.Client.GetSettings(ctx, new(pb.GetSettingsRequest))
@@ -65,6 +65,16 @@ func (r *run) askForNext(ctx context.Context) (*payout, error) {
 			rows[i].Address = cmp.Or(a.GetPayee().GetAddress(), lostAddress)
 		}
 	}
+	for _, lineage := range lineages {
+		if p, err := r.askUnder(ctx, lineage, rows); p != nil || err != nil {
+			return p, err
+		}
+	}
+	return nil, nil
+}
+
+// askUnder is askForNext for one lineage. It is given a row with no amount for each account.
+func (r *run) askUnder(ctx context.Context, lineage []byte, rows []csvfile.Amount) (*payout, error) {
 	noNetwork := make([]byte, networkBytes)
 	p := newPayout(r.last+1, newSalt(noNetwork, lineage), rows, nil, r.now)
 	for some := range slices.Chunk(p.payments, protocol.MaxTransfers) {

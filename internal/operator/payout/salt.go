@@ -11,7 +11,8 @@ import (
 )
 
 // A salt is the list_hash of a payout's debit, so the record alone gives the payments' IDs again, should the folder be lost.
-// It is saltMark, the start of the ID of the network for which the payout was planned, and a lineage.
+// It is saltMark, the start of the ID of the network for which the payout was planned, and a lineage,
+// which is the start of the ID of the first network in a line of refoundings.
 // Those of format 2 are just the network's ID.
 type salt []byte
 
@@ -49,25 +50,30 @@ func (s salt) paymentID(number uint64, row csvfile.Amount) string {
 	return hex.EncodeToString(id.Sum()[:idBytes])
 }
 
-// lineage returns what this network shares with those that it was founded from or will found, and with no other.
-// That is its first address key, or else its first payout's hash. It is nil if it has neither yet.
-func (r *run) lineage(ctx context.Context) ([]byte, error) {
+// lineages returns all under which a lost payout can have been made. New payouts have the first, which never changes.
+// Earlier releases took the first address key, or else the first payout's hash.
+func (r *run) lineages(ctx context.Context) ([][]byte, error) {
+	origin, err := r.Payer.FirstNetwork(ctx)
+	if err != nil {
+		return nil, err
+	}
+	all := [][]byte{origin}
 	keys, err := r.Payer.Client.AddressKeys(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if len(keys) > 0 {
-		return canon.New("lineage").Bytes(keys[0].GetKey()).Sum(), nil
+		all = append(all, canon.New("lineage").Bytes(keys[0].GetKey()).Sum())
 	}
 	first, err := r.Payer.PastDebit(ctx, numberedID(1))
-	return first.GetContentHash(), err
+	if first != nil {
+		all = append(all, first.GetContentHash())
+	}
+	return all, err
 }
 
 // nextSalt returns that of a new payout.
 func (r *run) nextSalt(ctx context.Context) (salt, error) {
-	lineage, err := r.lineage(ctx)
-	if lineage == nil {
-		lineage = r.networkID
-	}
-	return newSalt(r.networkID, lineage), err
+	origin, err := r.Payer.FirstNetwork(ctx)
+	return newSalt(r.networkID, origin), err
 }
