@@ -121,7 +121,7 @@ A tester, which is a model, tried the fixes of bugs 130 and 131.
 | find | outcome |
 | --- | --- |
 | One liar of six and a retired key sealed a made-up snapshot for a newcomer that heard the others 4 s late. It never joined. One of its two seals could be anybody's, in case that keeper was leaving. | Fixed for rosters of four or more, where any quorum has two keepers that stay. `TestARetiredKeySealsNoSnapshot` failed without the fix, as did real processes in 2 runs of 2. |
-| The same two, if they were once a pair, fill a newcomer with their own record. | open; seen only in the simulation |
+| The same two, if they were once a pair, fill a newcomer with their own record. | [fixed later](bugs/a-retired-key-filled-a-newcomer.md); seen only in the simulation |
 | A keeper that is replaying misses a fork behind a snapshot. | open; seen only with a replay that a test holds up |
 | A pair stalls on an old machine and a seal of a keeper that has left. | open; seen only in the simulation |
 

@@ -116,16 +116,36 @@ func (n *Node) closesTowardsFloor(at voting.Point) bool {
 	return i >= 0 && p.steps[i].point == at
 }
 
-// wantsSecondWord reports whether a keeper is the only voter of a generation that others may have seen end. It could sign any
-// future for that, and a newcomer has no floor to check it by. So its commits count only if another keeper passes them on.
+// wantsSecondWord reports whether a keeper could sign any future for a generation that others may have seen end, as its only voter
+// or with retired keys. A newcomer has no floor to check that by, so such commits count only if another keeper passes them on.
 func (n *Node) wantsSecondWord(from *link) bool {
-	if n.self.standing >= Vouched || n.isBelowFloor() || !slices.Equal(n.roster(), []uint64{from.id}) {
+	if n.self.standing >= Vouched || n.isBelowFloor() || !slices.Equal(n.roster(), []uint64{from.id}) && !n.restsOnRetiredKeys() {
 		return false
 	}
 	mayKnowBetter := func(l *link) bool {
 		return l != n.self && l != from && (l.run == 0 || l.beat.For == 0 || l.beat.Generation > n.state.Generation.Number)
 	}
 	return n.count(n.cfg.Members, mayKnowBetter) > 0 // guard: lone-word-is-seconded
+}
+
+// restsOnRetiredKeys reports whether a newcomer is passing through a generation in which one keeper and those that have left are a majority.
+// Under four keepers it cannot tell, since the present quorum may be one that stays and one that is leaving.
+func (n *Node) restsOnRetiredKeys() bool {
+	g := n.state.Generation
+	if g.Has(n.cfg.ID) || len(n.cfg.Members) < 4 {
+		return false
+	}
+	retired := n.count(g.Roster, func(l *link) bool { return l.id < n.cfg.ID && !n.isNamed(l.id) })
+	return retired > 0 && retired+1 >= g.Majority() // guard: retired-keys-are-no-quorum
+}
+
+// isSeconded reports whether two keepers that have not left show a commit of one entry. It takes the lower view, as a false one could outrank the closing.
+func (n *Node) isSeconded(from *link, head voting.Head) bool {
+	showsIt := func(l *link) bool {
+		theirs := n.state.Generation.HeadOf(l.beat.CommitProof)
+		return l != from && l != n.self && n.isNamed(l.id) && theirs.Point == head.Point && !theirs.Below(head)
+	}
+	return n.isNamed(from.id) && slices.ContainsFunc(n.links, showsIt) // guard: named-keepers-second
 }
 
 func (n *Node) waitingForFloor() string {

@@ -202,7 +202,8 @@ func (n *Node) takeLockProof(proof voting.Certificate) {
 }
 
 func (n *Node) takeCommit(from *link, proof voting.Certificate) {
-	if !n.state.CommitHead().Below(n.state.Generation.HeadOf(proof)) || n.wantsSecondWord(from) {
+	head := n.state.Generation.HeadOf(proof)
+	if !n.state.CommitHead().Below(head) || n.wantsSecondWord(from) && !n.isSeconded(from, head) {
 		return
 	}
 	if certified, ok := n.state.Generation.Certify(proof, n.cfg.Keys.Verify); ok {

@@ -204,7 +204,7 @@ func TestKnownIssueAPairStallsOnAnOldMachineAndALeaversSeal(t *testing.T) {
 }
 
 // Keeper 2 has been replaced, so keeper 1 is the only faulty one of six. The two go back to when they were a pair.
-func TestKnownIssueALiarAndARetiredKeyFillANewcomerAsAFormerPair(t *testing.T) {
+func TestALiarAndARetiredKeyFillNoNewcomerAsAFormerPair(t *testing.T) {
 	c := running(t, 2)
 	c.join()
 	c.commit(1)
@@ -224,7 +224,35 @@ func TestKnownIssueALiarAndARetiredKeyFillANewcomerAsAFormerPair(t *testing.T) {
 	c.commit(1)
 	c.propose(1, "false")
 	c.world.run(5 * second)
-	knownbug.Want(t, !c.has(newcomer, "false"), "the newcomer has taken the pair's own record")
+	c.want(c.has(1, "false") && c.status(newcomer).Commit > 0, "the pair has no record of its own, or the newcomer lacks their true snapshot")
+	c.want(!c.has(newcomer, "false"), "the newcomer has taken the pair's own record")
+
+	c.stop(1)
+	c.stop(2)
+	c.partition()
+	c.commitOrder(c.lastOrder().Members) // only the pair had it
+	c.until("the newcomer to be filled", func() bool { return c.has(newcomer, "x") && !c.status(newcomer).Recovering })
+}
+
+// The only snapshot is from before keeper 2 was replaced, so the newcomer passes through rosters that rest on its key.
+func TestANewcomerPassesARetiredKeysRostersBesideAKeeperThatIsDown(t *testing.T) {
+	for _, size := range []int{3, 4, 6} {
+		for _, down := range []uint64{1, 3, 4} {
+			c := running(t, 2)
+			c.join()
+			c.commit(1)
+			c.compact(0)
+			c.changeTo(c.ids...)
+			c.growTo(size)
+			c.changeTo(slices.DeleteFunc(append(slices.Clone(c.ids), c.join()), func(id uint64) bool { return id == 2 })...)
+			c.stop(2)
+			c.stop(down)
+			c.setDelay(100)
+			c.run(10 * second)
+			newcomer := c.join()
+			c.until("the newcomer to be filled", func() bool { return c.has(newcomer, "x") && !c.status(newcomer).Recovering })
+		}
+	}
 }
 
 // withoutSeal takes the seal out of keeper 2's beats, as if it had yet to make the snapshot.
