@@ -55,7 +55,7 @@ func AddNotes(books *pb.Checkpoint, networkID []byte, granting []*pb.Order) {
 		}
 		notes = append(notes, note)
 	}
-	books.Orders = append(notes, WithoutNotes(books.GetOrders())...)
+	books.Orders = slices.Concat(notes, WithoutNotes(books.GetOrders()))
 }
 
 func (last lastGrants) addNoted(note *pb.PastOrder) {

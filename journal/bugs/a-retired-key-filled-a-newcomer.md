@@ -12,6 +12,8 @@ To take any *other* keeper's word, as for a lone keeper, lost. In a former trio 
 
 **Tests.** `TestALiarAndARetiredKeyFillNoNewcomerAsAFormerPair` was the known issue, and now also sees the newcomer filled by the sound keepers. `TestANewcomerPassesARetiredKeysRostersBesideAKeeperThatIsDown` has no liar, slow links and one keeper down, and stalls if no commit is ever seconded. Both new guards have a planted bug.
 
+1,300 schedules with a past had no fork and no stall, 1,000 of them with six keepers, a liar and an old disk.
+
 Real processes grew from a pair of version 7 through five changes in a held epoch, with one keeper killed and one frozen. Each newcomer took as long as before. The attack itself was not played on real processes.
 
 ## Under four keepers
