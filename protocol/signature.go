@@ -8,7 +8,6 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	cofactored "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"kestrelgrid.example/assay/internal/support/batchsig"
 	"kestrelgrid.example/assay/internal/support/parallel"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
 )
@@ -73,26 +72,21 @@ func usablePoint(key []byte) *curve.EdwardsPoint {
 // Signed is a hash, with a signature and the key that is said to have made it.
 type Signed struct{ Key, Hash, Signature []byte }
 
-// CheckSignatures returns what CheckSignature does for each message, in half the time or less if there are many.
+// CheckSignatures returns what CheckSignature does for each message, in about half the time if there are many.
 func CheckSignatures(messages []Signed) []error {
 	const leastBatch = 2
 	errs := make([]error, len(messages))
-	if len(messages) >= leastBatch && allValid(messages) {
-		return errs
+	if len(messages) >= leastBatch {
+		batch := cofactored.NewBatchVerifierWithCapacity(len(messages)).ForceNoPublicKeyExpansion()
+		for _, m := range messages {
+			batch.AddWithOptions(m.Key, m.Hash, m.Signature, signatureRule)
+		}
+		if batch.VerifyBatchOnly(nil) {
+			return errs
+		}
 	}
 	for i, m := range messages {
 		errs[i] = CheckSignature(m.Key, m.Hash, m.Signature)
 	}
 	return errs
-}
-
-func allValid(messages []Signed) bool {
-	if batchsig.Available && len(messages) >= batchsig.Least {
-		return batchsig.AllValid(messages)
-	}
-	batch := cofactored.NewBatchVerifierWithCapacity(len(messages)).ForceNoPublicKeyExpansion()
-	for _, m := range messages {
-		batch.AddWithOptions(m.Key, m.Hash, m.Signature, signatureRule)
-	}
-	return batch.VerifyBatchOnly(nil)
 }

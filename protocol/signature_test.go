@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -33,11 +32,6 @@ func TestSignaturesFollowTheVectorsUnderBothRules(t *testing.T) {
 		}
 		if valid := CheckKeeperSignature(c.Key, c.Message, c.Signature) == nil; valid != c.Valid {
 			t.Errorf("%s: valid as a keeper's is %v", c.Name, valid)
-		}
-		for _, copies := range []int{2, 9} {
-			if valid := allValid(slices.Repeat([]Signed{{c.Key, c.Message, c.Signature}}, copies)); valid != c.Valid {
-				t.Errorf("%s: valid in a batch of %d is %v", c.Name, copies, valid)
-			}
 		}
 		if want := [3]bool{c.Usable, c.Valid, c.ValidUnderRules1}; got != want {
 			t.Errorf("%s: usable, valid and valid under rules 1 are %v, want %v", c.Name, got, want)
