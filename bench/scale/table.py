@@ -19,7 +19,11 @@ Row = dict[str, float]
 
 SAMPLES, SPOT_SAMPLES = 128, 2  # of a claim; no vote covers the second kind
 COVERS = ((7, 9), (41, 64))  # in each round, so many of so many slots cover a sample
+SECRET_SAMPLES = 1 / 8  # of an average claim in a large class; two engines run them
 SIGNATURE_S = 15e-6  # to check one in a batch
+VOTE_S = 0.12e-6  # a hash and a miss of the cache
+OPENING_S = 150e-6  # to unseal one and check its proof
+MEGABYTE_S = 1e-3  # through TLS, one way
 TRIPS_A_COMMIT = 3
 IDLE = 0.005  # of a core
 PHASES = {
@@ -68,7 +72,10 @@ class Run:
         self.times = {phase: sorted(claim[phase] for claim in self.claims if phase in claim) for phase in PHASES}
         self.usage = {name.split(".")[0]: list(map(pairs, file.read_text().splitlines())) for name, file in files.items() if name.endswith(".usage.samples")}
         # A module's time on each keeper's idle machine. A built-in puzzle has none.
-        self.units = [json.loads(file.read_text())["unit"]["seconds"] for name, file in files.items() if name.endswith(".unit")] or [0]
+        checks = {name.removesuffix(".unit"): json.loads(file.read_text()) for name, file in files.items() if name.endswith(".unit")}
+        self.unit_s = {name: check["unit"]["seconds"] for name, check in checks.items()}
+        self.confirmed_s = {name: check["sample_seconds"] for name, check in checks.items()}
+        self.units = list(self.unit_s.values()) or [0]
         self.end = percentile(self.times["seen"], 90)
 
     def between(self, name: str, since: float, until: float) -> Row:
@@ -111,19 +118,24 @@ class Run:
         ])
 
     def limit(self, validators: float) -> str:
-        """The longer of two: what keepers must compute, and the steps that the farthest host must take in turn."""
-        keepers, live, network = len(self.plan["keepers"]), len(self.running("keeper")), self.plan["scenario"]["network"]
-        rounds = 2 if self.times["called"] else 1
-        # Two keepers stand in for each that is lost. Each keeper checks a host's note and its ballots.
-        silent = sum(group.get("weight_share", 0) for group in self.plan["scenario"].get("group", []) if group["behaviour"] == "silent")
-        samples = left_to_keepers(silent) * len(self.claims) * (2 * keepers - live) / keepers
-        computing = samples * median(self.units) / self.cores("keeper", "checker")
-        computing += live * len(self.claims) * (1 + rounds) * SIGNATURE_S / self.cores("keeper")
+        """The seal, then the longer of keepers' work and the farthest host's trips, then the validators' time that the number adds."""
+        keepers, live, network = len(self.plan["keepers"]), self.running("keeper"), self.plan["scenario"]["network"]
+        rounds, claims, cores = 2 if self.times["called"] else 1, len(self.claims), self.cores("keeper")
         commit, trip = TRIPS_A_COMMIT * seconds(network["keeper_delay"]), 2 * seconds(network["host_delay"])
-        # The notes, the freeze and the seed; then for each round the news, the briefs and the ballot.
-        steps = 3 * commit + rounds * (2 * trip + commit) + (rounds - 1) * commit + validators
-        return (f"{max(computing, steps):.1f} s. Signatures, and the samples that no committee covers, take {computing:.1f} s of {self.cores('keeper', 'checker'):.0f} cores."
-                f" Trips and validators' samples take {steps:.1f} s in turn")
+        # Each keeper checks every note. Then come the commits of the notes, the freeze and the seed.
+        seal = len(live) * claims * SIGNATURE_S / cores + 3 * commit
+        silent = sum(group.get("weight_share", 0) for group in self.plan["scenario"].get("group", []) if group["behaviour"] == "silent")
+        # Two keepers stand in for each that is lost.
+        ruled = left_to_keepers(silent) * (2 * keepers - len(live)) / keepers
+        unit, confirmed = (mean(times.get(name, 0) for name in live) for times in (self.unit_s, self.confirmed_s))
+        samples = claims * (ruled * unit + SECRET_SAMPLES * confirmed) / self.cores("keeper", "checker")
+        # Each keeper checks every ballot and vote, and moves its bytes. One unseals each opening.
+        moved = sum(used["received"] + used["sent"] for used in (self.between(name, 0, self.end) for name in live))
+        posts = (len(live) * (claims * rounds * SIGNATURE_S + self.epoch["fates"]["counted"] * VOTE_S) + claims * OPENING_S + moved * MEGABYTE_S) / cores
+        # For each round there are the news, the briefs and the ballot.
+        trips = rounds * (2 * trip + commit) + (rounds - 1) * commit
+        return (f"{seal + max(samples + posts, trips) + validators:.1f} s: {seal:.1f} for the seal, {samples:.1f} for keepers' samples and {posts:.1f} for posts"
+                f" on {self.cores('keeper', 'checker'):.0f} cores, beside {trips:.1f} of trips, and {validators:.1f} for validators")
 
     def show_phases(self) -> None:
         rows = [["the snapshot is frozen; the seed", "", f"{self.marks['sealed']:.1f}; {self.marks['seed']:.1f}", "", "", ""]]
