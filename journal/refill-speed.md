@@ -40,13 +40,22 @@ Four keepers, 40 epochs of 500 hosts (23 MB), and a link of 100 Mbit/s. Three ru
 
 At 1 Gbit/s the share went from 0.08 and 0.12 to 0.21 and 0.22. That copy takes under a second, on cores that are all taken.
 
-With all the cures and 20 Mbit/s, one run had a share of 0.75. A history of four epochs was played under so much load that it had only 0.65 MB. Its copy took 0.3 s, with shares of 0.28, and 0.62 with a bucket, which show nothing.
+With all the cures, one run each at a load of about 85:
+
+| epochs | MB | bucket | share at 40 Mbit/s | at 1 Gbit/s | votes after, s |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 3.4 | none | 0.75 | 0.07 | 1.1 |
+| 4 | 3.4 | in memory | 1.3 | 0.04 | 1.1 |
+| 40 | 23 | none | 0.95 | 0.12 | 1.2 |
+| 40 | 23 | in memory | 0.90 | 0.12 | 1.2 |
+
+The short copies take 0.3 s, so their shares are rough. Files that are under way at the first vote count as later, which explains the one over 1. At 20 Mbit/s the long history had 0.75.
 
 SeaweedFS did not get as far as a bucket in the namespace. The cause was not sought, and the tests' store serves instead.
 
 ## What stands in the way
 
-- A share of a half at 1 Gbit/s or more has not been shown, nor has a second length.
+- A share of a half at 1 Gbit/s or more has not been shown. It needs larger epochs and idle cores.
 - A small file costs a TLS handshake or two, which were 15% of the keeper's CPU here. Peers keep two idle connections, and a question that is given up closes one.
 - The share leaves out pauses. Copying still stops from the last tenth of the work until the claims are decided, and in escalation. Claims that are never opened count as undecided until the midpoint.
 - Each of the last 48 epochs is still unpacked once, for its proofs.
