@@ -60,6 +60,12 @@ A copy waits until the silent server has had three times as long as the greeting
 
 Now the greeted server is pinged once more, and the quicker of the two round trips counts. In that case the copy leaves after 10.25 s. If the server stays as slow, it still leaves after 24. A greeting that no crowd explains is not timed again, since a full link stalls an upload long after it has room for a ping.
 
+## Batches of polls
+
+87% of a relay's batches in the large run were polls: 19,827, of 7.7 questions each. Each is a call and a signature at a keeper. A batcher's gap grows while keepers are slow, but they answer polls at once, however busy they are. So a near keeper got 100 batches a second from each relay.
+
+From the seal on, the gap of polls is now at least 0.5 µs a claim. With 100,000 claims that is at most 20 batches a second, and a poll waits 20 ms longer on average. A keeper 80 ms away got 25 before. Nothing changes up to 20,000 claims, or for the challenge. The keepers' gain was not timed.
+
 ## What stands in the way
 
 **The relays' machines drop packets, while their cores are half idle.** Each has three or four relays behind one software tunnel. One resent 150,000 segments from 2 to 13 s after the seal, and on a calm day 30,000 to 80,000 a second at first. So even then the slowest 1% sent their opening 7 s after the seed. Our first guess had been the relays' cores.

@@ -16,6 +16,7 @@ import (
 	"kestrelgrid.example/assay/internal/support/retry"
 	"kestrelgrid.example/assay/internal/wire/envelope"
 	pb "kestrelgrid.example/assay/proto/assay/v1"
+	"kestrelgrid.example/assay/protocol"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	// While keepers are slow, a batcher's gap grows to one part in gapParts of the time that its last batch took, up to longestGap.
 	// Its questions would only wait at the keepers, for whom each batch is a call and a signature.
 	gapParts, longestGap = 2, 100 * time.Millisecond
+	// From the seal on, the gap of polls is at least gapAClaim for each claim. A crowd's keepers are then short of cores, though they answer polls at once.
+	gapAClaim = 500 * time.Nanosecond
 	// calmGap takes the gap's place while only calm questions wait: polls that bring no news, or ask a second keeper.
 	calmGap = 100 * time.Millisecond
 	// overloadPause is how long questions that a keeper had no room for keep their places, so that no others follow them.
@@ -154,7 +157,11 @@ func (b *batcher) gap(calm bool) time.Duration {
 	if b.kind == envelope.Claim { // it is in time while it waits at a keeper, but not while it waits here
 		return batcherLimits[b.kind].gap
 	}
-	return max(batcherLimits[b.kind].gap, min(time.Duration(b.took.Load())/gapParts, longestGap))
+	gap := time.Duration(b.took.Load()) / gapParts
+	if b.kind == envelope.Poll {
+		gap = max(gap, time.Duration(protocol.SealedClaims(b.relay.state.Load().epoch.GetSeal()))*gapAClaim)
+	}
+	return max(batcherLimits[b.kind].gap, min(gap, longestGap))
 }
 
 func (b *batcher) take() []queued {

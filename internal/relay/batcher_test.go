@@ -13,11 +13,39 @@ import (
 	api "kestrelgrid.example/assay/proto/assay/v1/assayv1connect"
 )
 
+func relayAfter(seal *pb.Seal) *Relay {
+	r := new(Relay)
+	r.state.Store(&state{epoch: &pb.Epoch{Seal: seal}})
+	return r
+}
+
+// A poll comes each millisecond, and the keeper is near.
+func TestACrowdsPollsShareFewerBatchesAfterTheSeal(t *testing.T) {
+	for claims, want := range map[uint32]int{0: 100, 20_000: 100, 100_000: 20, 1_000_000: 10} {
+		synctest.Test(t, func(t *testing.T) {
+			sent := make(chan struct{}, 1000)
+			b := &batcher{relay: relayAfter(&pb.Seal{Claims: claims}), kind: envelope.Poll, sentAt: time.Now(), choose: func() *uplink {
+				sent <- struct{}{}
+				runtime.Goexit()
+				return nil
+			}}
+			time.Sleep(time.Millisecond / 2)
+			for range cap(sent) {
+				b.add(queued{})
+				time.Sleep(time.Millisecond)
+			}
+			if len(sent) != want {
+				t.Errorf("after %d claims, a second had %d batches", claims, len(sent))
+			}
+		})
+	}
+}
+
 func TestCalmQuestionsWaitLongerUnlessAnotherComes(t *testing.T) {
 	for want, calm := range map[time.Duration][]bool{calmGap: {true, true}, batcherLimits[envelope.Poll].gap: {true, false, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			start, sent := time.Now(), make(chan time.Duration, len(calm))
-			b := &batcher{kind: envelope.Poll, sentAt: start, choose: func() *uplink {
+			b := &batcher{relay: relayAfter(nil), kind: envelope.Poll, sentAt: start, choose: func() *uplink {
 				sent <- time.Since(start)
 				runtime.Goexit()
 				return nil

@@ -13,7 +13,7 @@ import (
 func TestACallerThatLeavesIsHeldUntilItsQuestionHasAnOutcome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// With one question queued already, this one starts no timer, and the test plays the keeper.
-		b := &batcher{window: admit.NewGate(2), next: make([]queued, 1)}
+		b := &batcher{relay: relayAfter(nil), window: admit.NewGate(2), next: make([]queued, 1)}
 		ctx, leave := context.WithCancel(t.Context())
 		passed := make(chan outcome, 1)
 		go func() { passed <- b.pass(ctx, new(pb.Question), false) }()
