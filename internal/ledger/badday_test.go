@@ -66,6 +66,9 @@ func TestABadDayEndsAsItAlwaysHas(t *testing.T) {
 	equal(t, "the digest", fmt.Sprintf("%x", replayBadDay(t, path).digest.Sum(nil)), "6c64523166216055f78fc70522ae2f96ac0d419a7d0f002ccf8239a9fb00cc56")
 }
 
+// commandsAnEntry is about what busy keepers put in one.
+const commandsAnEntry = 150
+
 // badDay is what a replay has found.
 type badDay struct {
 	spent       map[string]time.Duration
@@ -169,7 +172,7 @@ func (d *badDay) take(l *ledger.Ledger, entry *pb.Entry) (err error) {
 
 // writeBadDay writes the network, the genesis and the log. A few hosts are fakes, back fakes, guess, repeat themselves, or are late.
 func writeBadDay(tb testing.TB, path string, hosts int) {
-	const keepers, commandsAnEntry, rare = 4, 150, 200
+	const keepers, rare = 4, 200
 	must := func(err error) { accept(tb, ledger.Result{Err: err}) }
 	file, err := os.Create(path)
 	must(err)
@@ -230,19 +233,6 @@ func writeBadDay(tb testing.TB, path string, hosts int) {
 			return slices.Repeat(commands, copies)
 		})
 	}
-	rulings := func(samples vote.Samples) {
-		for first := 0; first < hosts; first += commandsAnEntry {
-			for place, k := range n.Open().Roster().GetKeepers() {
-				var commands []*pb.Command
-				for claim := uint32(first); int(claim) < min(first+commandsAnEntry, hosts); claim++ {
-					if own := n.Open().Cover(claim, k.GetId()).Wanted.Within(samples).Within(vote.Stripe(claim, place, keepers)); !own.Empty() {
-						commands = append(commands, n.Ruling(claim, k.GetId(), own))
-					}
-				}
-				n.LogAs(k.GetId(), commands...)
-			}
-		}
-	}
 	log(each(func(i int, h *ledgertest.Host) []*pb.Command {
 		if i%rare == 7 {
 			return nil
@@ -250,7 +240,7 @@ func writeBadDay(tb testing.TB, path string, hosts int) {
 		return []*pb.Command{h.OpeningCommand()}
 	}))
 	log(ballots(protocol.FirstRound, false))
-	rulings(vote.Spot())
+	ruleOnce(n, vote.Spot())
 	claims := make([]uint32, hosts)
 	for i := range claims {
 		claims[i] = uint32(i)
@@ -258,10 +248,26 @@ func writeBadDay(tb testing.TB, path string, hosts int) {
 	n.Call(claims...)
 	lateBallots := ballots(protocol.FirstRound, true)
 	log(ballots(protocol.SecondRound, false))
-	rulings(vote.All())
+	ruleOnce(n, vote.All())
 	n.Rule()
 	n.RunTo(n.Open().Summary().GetDeadline() + 1)
 	log(lateBallots)
 	n.Settle()
 	must(errors.Join(out.Flush(), file.Close()))
+}
+
+// ruleOnce has each keeper rule on those of some samples that are wanted of it, in entries of the usual size.
+func ruleOnce(n *ledgertest.Net, samples vote.Samples) {
+	claims, keepers := len(n.Hosts), n.Open().Roster().GetKeepers()
+	for first := 0; first < claims; first += commandsAnEntry {
+		for place, k := range keepers {
+			var commands []*pb.Command
+			for claim := uint32(first); int(claim) < min(first+commandsAnEntry, claims); claim++ {
+				if own := n.Open().Cover(claim, k.GetId()).Wanted.Within(samples).Within(vote.Stripe(claim, place, len(keepers))); !own.Empty() {
+					commands = append(commands, n.Ruling(claim, k.GetId(), own))
+				}
+			}
+			n.LogAs(k.GetId(), commands...)
+		}
+	}
 }

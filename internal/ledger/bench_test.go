@@ -129,7 +129,6 @@ type reader func(*ledger.View, *pb.Entry) *ledger.Reading
 
 // batchesOf deals commands out to the keepers, and returns their signed batches. A round of batches keeps the commands' order only roughly.
 func batchesOf(b *testing.B, n *ledgertest.Net, commands []*pb.Command) (batches [][]byte) {
-	const commandsAnEntry = 150
 	keepers := n.Open().Roster().GetKeepers()
 	for round := range slices.Chunk(commands, commandsAnEntry*len(keepers)) {
 		for place, k := range keepers {

@@ -50,7 +50,7 @@ func (l *Log) NoteAll(cells int, before iter.Seq2[any, any]) {
 	l.now.cells += cells
 }
 
-// Bits, as a noted value, are some of a word that are about to be set, and are not yet. Such a word
+// Bits is a noted value that names bits of a word which are about to be set, and are not yet. Such a word
 // must lose no bit, have no other notes, and be read by LoadBits. The writer then need not keep its value.
 type Bits uint64
 
