@@ -232,6 +232,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [The ledger's speed](ledger-speed.md) | 12.8 million votes: shards, reading entries ahead of the log, and Go's nil checks. |
 | [Samples and memory](sample-memory.md) | The samples under way may hold a quarter of a keeper's limit. |
 | [What every keeper repeats](counting.md) | Hashing ahead of the log, signatures checked once, a glance for the survey, and why 16 cores gain only 4 to 6 times. |
+| [Second votes](second-votes.md) | A benchmark of the bad day's ledger, the least that a vote can cost, and ballots read 64 votes at a time. |
 | [A keeper's processor time](keeper-cpu.md) | Giving synced pages back, faster signing and unsealing, and false claims that passed for silence. |
 | [The way of a post](the-way-of-a-post.md) | A window that held openings back, fewer packets, one round of notes, and why cheap puzzles are slower than they were. |
 | [Signatures, eight at once](signatures-eight-at-once.md) | A check of batches in AVX-512, which was 2.7 times as fast and is not used. |

@@ -12,7 +12,7 @@
 
 **Cost.** A keeper that really hangs in a settlement of 3.5 s is noticed after 16 s, not 5.5.
 
-**Left.** Neither was played at full size, so the peak of 5 GB is not known to have fallen. The settlement still stops every keeper for seconds.
+**Left.** Neither was played at full size, so the peak of 5 GB is not known to have fallen. The settlement's own pause is [mended apart](145e-a-settlement-stopped-every-keeper.md).
 
 ## Constants that size or age would cross
 

@@ -500,6 +500,7 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 143 | [One faulty keeper filled the others' memory, disks and logs](143a-one-keepers-costs.md) |
 | 144 | [On thin links keepers choked on their own traffic](144-thin-links-choked.md) |
 | 145 | [Catching up was slow, and a settlement put a slower keeper out of service](145a-slow-catching-up.md) |
+| 145 | [A settlement after second committees stopped every keeper for seconds](145e-a-settlement-stopped-every-keeper.md) |
 | new | [The examples took one keeper's word of an order](the-examples-took-one-keepers-word.md) |
 | new | [The PostgreSQL example added up part of a statement](the-loader-added-up-part-of-a-statement.md) |
 | 137, 139 | [A repeat, a feed and a page that said what was not so](three-answers-to-readers.md) |
