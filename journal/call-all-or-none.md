@@ -12,7 +12,7 @@ A profile of the bad day at `a91df75c` showed the rest:
 | --- | --- |
 | The call came late. | Turnout had ebbed at 18.3 s, and the call came at 20.0. It took one survey to notice and one to call, and a backlog put each off by up to 1 s. |
 | Claims that missed the call were last. | 437 of them took 29,500 rulings. They waited for a silence, whose clock stands still during second votes. |
-| Surveys were costly. | 0.37 ms a claim, and a third of a core during the second votes. 83% of it was looks at claims, and 14% drawing second committees. |
+| Surveys were costly. | 0.37 ms a claim, and a third of a core during the second votes. Looks at claims took 69% of it, and drawing second committees 14%. |
 | Others waited for them. | A survey holds the planner's lock. Each worker took that lock after each job, and the goroutine that applies the log took it for each of the keeper's rulings. |
 
 ## Method
