@@ -51,6 +51,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | page | decided or measured |
 | --- | --- |
 | [Metering a module](module-metering.md) | Steps, stack and NaNs are counted by rewriting it. That costs the example 1 to 8%, by the processor, where wazero's timeout checks cost 230%. |
+| [Tuned code](tuned-code.md) | The compiler gets a module in shapes that wazero handles well, with the same results and steps. Matmul is as quick as in V8, and scalar code takes 1.3 to 2.2 times as long. |
 | [One engine for a vote](one-engine.md) | Only two of a module's samples carry bonds. The others run in the fastest engine, after a trial of 1,024 units. |
 | [Units of 400 ms](costly-units.md) | The trial takes only spare cores and outlasts a restart, and units outlast a step. Uneven hosts lose 0.3% of their pay, where they lost 21%. |
 | [A faster second engine](faster-second-engine.md) | Threaded assembly makes the interpreter 3 to 5 times as fast. V8 would gain 5% more where a bond rests, and loses on every sample. |

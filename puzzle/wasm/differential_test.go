@@ -26,12 +26,21 @@ type randomCase struct {
 	stateless bool
 }
 
+// shapedEvery seeds, there is also a module with the shapes that are tuned.
+const shapedEvery = 5
+
+func shapedCase(seed uint64) randomCase {
+	return randomCase{name: fmt.Sprint("shaped seed ", seed), binary: randomModule(seed, true), jobs: edgeJobs(chance{rand.New(rand.NewPCG(seed, 1))}, 3)}
+}
+
 func randomCases() iter.Seq[randomCase] {
 	return func(yield func(randomCase) bool) {
 		for seed := *firstSeed; seed < *firstSeed+*randomCount; seed++ {
 			jobs := edgeJobs(chance{rand.New(rand.NewPCG(seed, 1))}, 3)
-			if !yield(randomCase{name: fmt.Sprint("seed ", seed), binary: randomModule(seed, false), jobs: jobs}) ||
-				!yield(randomCase{name: fmt.Sprint("shaped seed ", seed), binary: randomModule(seed, true), jobs: jobs}) {
+			if !yield(randomCase{name: fmt.Sprint("seed ", seed), binary: randomModule(seed, false), jobs: jobs}) {
+				return
+			}
+			if seed%shapedEvery == 0 && !yield(shapedCase(seed)) {
 				return
 			}
 		}

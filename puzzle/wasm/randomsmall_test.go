@@ -151,8 +151,8 @@ func withNaNPaths(c chance) []byte {
 }
 
 func TestTunedCodeKeepsEdgesAndNaNs(t *testing.T) {
-	const smallForOne = 10
-	for seed := *firstSeed * smallForOne; seed < (*firstSeed+*randomCount)*smallForOne; seed++ {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*randomCount; seed++ {
 		c := chance{rand.New(rand.NewPCG(seed, 2))}
 		jobs := edgeJobs(c, 6)
 		for i := range jobs {

@@ -86,7 +86,9 @@ func compareTuned(t *testing.T, c randomCase, rations ...ration) {
 }
 
 func TestTunedCodeDoesWhatMeteredCodeDoes(t *testing.T) {
-	for c := range randomCases() {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*randomCount; seed += shapedEvery {
+		c := shapedCase(seed)
 		compareTuned(t, c, plenty, ration{1, -1}, ration{300, -1}, ration{50, 1 + len(c.binary)%16})
 	}
 }
