@@ -78,7 +78,8 @@ Division by constants was at first outside that budget, and 128,000 of them took
 of units that trap or run out. Of 27 planted mistakes it found only 15 in up to 600 modules: in a large module an earlier trap or a later use hides most. `TestTunedCodeKeepsEdgesAndNaNs` therefore
 makes small modules of one kind. It found 9 of the other 12, in 1,000 modules of each kind. Two that it missed are in the limit on a cluster's width and in the first target of a `br_table`. One in a shuffle's lanes was not tried again.
 
-On amd64, 4,500 seeds of two large modules each agreed with Node and both interpreters. That is far fewer than [the detours](bugs/01a-the-compiler-gave-wrong-outputs.md) had. The work found [one more bug in wazero](bugs/a-mask-compared-with-zero.md).
+On amd64 the final code agreed with Node and both interpreters on 6,000 large modules, and with the plain module on 3,200 large and 28,000 small ones. Under qemu, arm64 agreed on 1,600 large and 3,000 small.
+That is far fewer than [the detours](bugs/01a-the-compiler-gave-wrong-outputs.md) had. The work found [one more bug in wazero](bugs/a-mask-compared-with-zero.md).
 
 ## What stands in the way
 
