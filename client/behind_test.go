@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,6 +80,20 @@ func TestAPathThatHasMendedIsTriedAsSoonAsAnotherFails(t *testing.T) {
 		time.Sleep(revisionEvery + time.Second/2)
 		if b, alive := session.news.latest(); !alive || b.News.GetEpoch().GetRevision() != 2 {
 			t.Errorf("a stream is alive: %v, and it has revision %d", alive, b.News.GetEpoch().GetRevision())
+		}
+	})
+}
+
+func TestAMoveToAnyOfThreePathsKeepsThem(t *testing.T) {
+	virtual(t, func(t *testing.T) {
+		c, _ := clientOfRelays(t, 4)
+		sealIn(c, time.Minute, 1000)
+		first, _ := c.paths()
+		for _, to := range []*endpoint{first[1], first[2], first[0]} {
+			c.route.move(c.route.current(), to)
+			if paths, _ := c.paths(); paths[0] != to || len(paths) != 3 || slices.ContainsFunc(paths, func(e *endpoint) bool { return !slices.Contains(first, e) }) {
+				t.Fatal("it has other paths")
+			}
 		}
 	})
 }

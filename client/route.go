@@ -162,10 +162,16 @@ func firstIf[T any](has func(T) bool) func(a, b T) int {
 func (r *route) move(from, to *endpoint) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.home == from && to != from && slices.Contains(r.order, to) {
-		from.avoid()
-		r.setPaths(to)
+	if r.home != from || to == from || !slices.Contains(r.order, to) {
+		return
 	}
+	from.avoid()
+	if !slices.Contains(r.spares, to) {
+		r.setPaths(to)
+		return
+	}
+	// To choose the spares anew, by their distance from this home, could cost a dial.
+	r.usePaths(slices.Concat([]*endpoint{to}, slices.DeleteFunc(slices.Clone(r.spares), func(e *endpoint) bool { return e == to }), []*endpoint{from}))
 }
 
 // fault replaces a server that has lied, or whose stream has ended or fallen behind. The calls that wait there go on elsewhere at once.
@@ -192,7 +198,7 @@ func (r *route) leaveIdle(home *endpoint, since time.Time) bool {
 	return leaves
 }
 
-// setPaths takes a home, and spares that are sound and in further sites: its present paths if it can. Each other connection closes once its calls have ended.
+// setPaths takes a home, and spares that are sound and in further sites: its present paths if it can.
 func (r *route) setPaths(home *endpoint) {
 	was, paths := slices.Concat([]*endpoint{r.home}, r.spares), []*endpoint{home}
 	if r.wanted > 0 {
@@ -203,6 +209,12 @@ func (r *route) setPaths(home *endpoint) {
 			paths, others = append(paths, others[at]), slices.Delete(others, at, at+1)
 		}
 	}
+	r.usePaths(paths)
+}
+
+// usePaths takes a home and its spares. Each other connection closes once its calls have ended.
+func (r *route) usePaths(paths []*endpoint) {
+	home, was := paths[0], slices.Concat([]*endpoint{r.home}, r.spares)
 	if slices.Equal(paths, was) {
 		return
 	}
