@@ -36,8 +36,8 @@ func callByHome[R proto.Message](ctx context.Context, c *Client, request proto.M
 	send func(context.Context, *endpoint) (R, error)) (none R, _ error) {
 	terms := c.terms(request)
 	terms.Wait, terms.FollowsHome = heldFor(waitMs), waitMs > 0
-	// A host asks with so short a wait for what should be there. Readers of facts are few. All other waits are a crowd's, and mostly idle.
-	terms.Urgent = terms.Streamed && terms.Wait <= catchUpWait || terms.FixedWait && c.cluster.members.Load().relayed()
+	// Readers of facts are few. A crowd that did this would leave starved relays too soon: journal/waits-at-a-frozen-site.md.
+	terms.Urgent = terms.FixedWait && c.cluster.members.Load().relayed()
 	a, err := c.run(ctx, request, terms, func(a *attempt) error {
 		response, err := send(a.ctx, a.endpoint)
 		a.response = response
