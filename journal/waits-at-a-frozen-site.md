@@ -1,6 +1,6 @@
 # Waits at a frozen site
 
-**Decision.** A host goes by what it has already seen. It pings a relay that holds an urgent question, leaves a home that lacks a revision within a second, and seals its opening to a keeper that has just answered. One slow greeting no longer sets how long it waits.
+**Decision.** A host goes by what it has already seen. It leaves a home that lacks a revision within a second, and seals its opening to a keeper that has just answered. One slow greeting no longer sets how long it waits. A reader of facts pings a relay that holds its question. Hosts do not, since that [lost claims](#starved-relays).
 
 ## The problem
 
@@ -31,18 +31,19 @@ Each row is one run, and adds to the one before. Times are from `seal_at`, and t
 | The opening goes to the keeper that was drawn for the standing. A gone keeper's site comes last. | 2.8, 5.7, 5.9 | 1.00 | 6.3 |
 | A server is pinged while it holds a host's question of up to 2 s, or a relay one for facts. | 2.5, 3.6, 3.9 | 1.00 | 4.3 |
 | A home that lacks a revision is left after 0.5 s and its burst, with both questions. | 2.1, 2.9, 3.2 | 1.00 | 3.5 |
+| **Hosts' pings during a hold are taken out again.** | 2.2, 2.9, 3.1 | 1.00 | 3.5 |
 
-With the waits of 10,000 hosts, and all changes:
+With the waits of 10,000 hosts:
 
 | the site freezes after, ms | last opening sent, s: before, after | final, p99, s |
 | --- | --- | --- |
-| 100 | 6.2, 3.2 | 6.0, 3.1 |
-| 500, as the seed is pushed | 5.6, 3.4 | 5.9, 3.9 |
-| 900, with all openings on their way | 0.9, 0.9 | 3.3, 3.3 |
+| 100 | 6.2, 3.1 | 6.0, 3.2 |
+| 500, just after both paths had the seed | 5.6, 5.4; 3.4 with hosts' pings | 5.9, 5.7; 3.9 with them |
+| 900, with all openings on their way; played with hosts' pings | 0.9, 0.9 | 3.3, 3.3 |
 
 Briefs now keep to the home while the second path lacks the newest revision. That shows only in a second round, and was not timed.
 
-No change adds a dial. A host moves at most once for each revision, between connections that it has, and only if the other has done better.
+A host moves at most once for each revision, and only if another path has done better. A move to a spare used to choose the spares anew, which with three paths could cost a dial. It now keeps them.
 
 | option | verdict |
 | --- | --- |
@@ -51,6 +52,19 @@ No change adds a dial. A host moves at most once for each revision, between conn
 | Ping during every hold. | Not built. A third of a crowd waits for briefs until the settlement. |
 | Every question prefers the keeper that answered last. | Built, and dropped unmeasured. A reader would keep a slow keeper for good. |
 | Avoid a second path that was once left. | Not built. Before rules 7 nothing is heard on it afterwards, so polls would never use it again. |
+
+## Starved relays
+
+Every test in virtual time passed with hosts' pings. Then we played `crowd.py --hosts 1000 --relays 4 --validation 24 --slow relay --by 20`, with the builds of each column side by side. The machine had several times its load, so only the comparison within a column means anything. Each cell has the connections a host, the abandoned claims, and the p99 in seconds.
+
+| build | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| `a91df75c` | 3.9; 0; 19 | 4.3; 0; 18 | 5.4; 0; 26 |
+| with hosts' pings | 5.9; **10**; 31 | 5.9; 1; 22 | 7.6; **83**; 34 |
+| without them, and with the old 2 s for a home that is behind | | 4.5; 1; 19 | |
+| **without them** | | | 4.4; 0; 19 |
+
+We first blamed the dials of a move, and mended those before the third column. The pings were worse all the same, so they went. We did not trace why: a starved relay is then late 2 s sooner, just when all hosts ask at once. The newer builds also had that day's changes of the keepers.
 
 ## The openings that took 30 s
 
@@ -72,6 +86,6 @@ From the seal on, the gap of polls is now at least 0.5 µs a claim. With 100,000
 
 Fewer packets would help there. A sixth to a quarter of the hosts ask a third time for their standing, because the relay chose the keeper that their other question named. To name both would double the chance of meeting a keeper that hangs.
 
-A relay takes 1.5 s to give up a frozen keeper. That is now most of the tail in virtual time.
+A relay takes 1.5 s to give up a frozen keeper. And a home that freezes between its push of the seed and its answer still costs 4 s.
 
 None of these changes was played with 100,000 hosts when this was written.
