@@ -1,6 +1,6 @@
 # Waits at a frozen site
 
-**Decision.** A host goes by what it has already seen. It leaves a home that lacks a revision within a second, and seals its opening to a keeper that has just answered. One slow greeting no longer sets how long it waits. A reader of facts pings a relay that holds its question. Hosts do not, since that [lost claims](#starved-relays).
+**Decision.** A host goes by what it has already seen. It leaves a home that lacks a revision within a second, and seals its opening to a keeper that has just answered. One slow greeting no longer sets how long it waits. A reader of facts pings a relay that holds its question. Hosts do not, since that [seemed to lose claims](#starved-relays).
 
 ## The problem
 
@@ -57,14 +57,15 @@ A host moves at most once for each revision, and only if another path has done b
 
 Every test in virtual time passed with hosts' pings. Then we played `crowd.py --hosts 1000 --relays 4 --validation 24 --slow relay --by 20`, with the builds of each column side by side. The machine had several times its load, so only the comparison within a column means anything. Each cell has the connections a host, the abandoned claims, and the p99 in seconds.
 
-| build | 1 | 2 | 3 |
-| --- | --- | --- | --- |
-| `a91df75c` | 3.9; 0; 19 | 4.3; 0; 18 | 5.4; 0; 26 |
-| with hosts' pings | 5.9; **10**; 31 | 5.9; 1; 22 | 7.6; **83**; 34 |
-| without them, and with the old 2 s for a home that is behind | | 4.5; 1; 19 | |
-| **without them** | | | 4.4; 0; 19 |
+| build | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| `a91df75c` | 3.9; 0; 19 | 4.3; 0; 18 | 5.4; 0; 26 | 6.0; 0; 31 | |
+| the later keepers and relays, with the old client | | | | | 7.3; 26; 34 |
+| with hosts' pings | 5.9; **10**; 31 | 5.9; 1; 22 | 7.6; **83**; 34 | | |
+| without them, and with the old 2 s for a home that is behind | | 4.5; 1; 19 | | | 6.5; 25; 34 |
+| **without them** | | | 4.4; 0; 19 | 7.4; 15; 34 | 6.4; 1; 31 |
 
-We first blamed the dials of a move, and mended those before the third column. The pings were worse all the same, so they went. We did not trace why: a starved relay is then late 2 s sooner, just when all hosts ask at once. The newer builds also had that day's changes of the keepers.
+We first blamed the dials of a move, and mended those before the third column. The pings were worse all the same, so they went. Their guilt is not proved, though: the last two columns lost claims without them, and with the old client too. This load is at the edge of a collapse, and all but the first row have later keepers and relays. **Whether those do worse than `a91df75c` here is open,** and needs an idle machine.
 
 ## The openings that took 30 s
 
