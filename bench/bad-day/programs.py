@@ -10,7 +10,11 @@ Edit = tuple[str, str, str]
 
 EXAMPLE = "examples/matmul"
 # Each benchmark's source, and the cost at which a unit takes about 1 ms.
-BENCHMARKS = {"matmul": (f"{EXAMPLE}/matmul.c", 17), "nbody": ("experiments/two-engines/nbody.c", 18)}
+BENCHMARKS = {
+    "matmul": (f"{EXAMPLE}/matmul.c", 17),
+    "nbody": ("experiments/two-engines/nbody.c", 18),
+    "compress": ("bench/engines/modules/compress.c", 16),
+}
 # The hosts' one changed line is the one with this mark, which the tests of planted bugs use too.
 MARK = "// guard: engine-result"
 SHORTCUT = """package wasm

@@ -41,6 +41,7 @@ var usual = []string{
 	"examples/matmul/matmul.wasm:16", "experiments/two-engines/nbody.wasm:32", "examples/sort/sort.wasm:16",
 	"bench/engines/modules/sha256.c:16", "bench/engines/modules/graph.c:16", "bench/engines/modules/search.c:16",
 	"bench/engines/modules/floats.c:16", "bench/engines/modules/align.c:16", "bench/engines/modules/machine.c:16",
+	"bench/engines/modules/compress.c:16",
 }
 
 func main() {
