@@ -104,3 +104,15 @@ func TestAMaskComparedWithZeroIsNotMiscompiled(t *testing.T) {
 		}
 	}
 }
+
+func TestDeadCodeMayPassAMissingOperandThroughALocal(t *testing.T) {
+	t.Parallel()
+	const leave, tee, setAndGet = "\x41\x00\x0f", "\x22\x05", "\x21\x05\x20\x05"
+	for name, use := range map[string]string{
+		"load": "\x28\x00\x00", "sum": "\x41\x01\x6a", "comparison": "\x41\x00\x48", "divisor": "\x20\x05\x6e",
+	} {
+		for _, pass := range []string{tee, setAndGet} {
+			compareEngines(t, randomCase{name: name, binary: running([]byte(leave + pass + use + "\x1a")...), jobs: make([]puzzle.Job, 1)}, nil)
+		}
+	}
+}

@@ -16,7 +16,7 @@ type node struct {
 	in      *stretch
 }
 
-// unknown stands for an operand that code which cannot be reached takes from an empty stack.
+// unknown stands for an operand that code which cannot be reached takes from an empty stack. A local can pass it on.
 const unknown = -1
 
 // stretch is instructions that run one after the other, from the first to the last, unless one traps.
@@ -42,8 +42,9 @@ func (m *Module) flow(f *function) []node {
 	for place, i := range m.ordered(f) {
 		takes, result := types.effect(i)
 		floor, kept := types.label(0).depth, len(stack)-takes
-		n := node{instruction: i, in: paths.now, isTyped: kept >= floor && !slices.Contains(types.stack[kept:], typeUnknown)}
+		n := node{instruction: i, in: paths.now}
 		n.operands = append(slices.Repeat([]int{unknown}, max(floor-kept, 0)), stack[max(kept, floor):]...)
+		n.isTyped = !slices.Contains(n.operands, unknown) && !slices.Contains(types.stack[kept:], typeUnknown)
 		made := place
 		switch {
 		case i.op == opLocalGet:
