@@ -510,3 +510,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | 130 | [A liar and a retired key filled a newcomer with their own record](a-retired-key-filled-a-newcomer.md) |
 | new | [The compiler compared a mask with zero wrongly](a-mask-compared-with-zero.md) |
 | new | [A module's dead code stopped the process that loaded it](dead-code-stopped-the-tuning.md) |
+| new | [A stored module with a mistyped select lost its compiled code](a-mistyped-select-was-not-compiled.md) |

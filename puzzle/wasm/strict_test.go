@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/assay/puzzle"
 	"kestrelgrid.example/assay/puzzle/wasm"
 )
 
@@ -27,4 +28,10 @@ func TestANewModuleMustBeValidWhereWazeroIsLenient(t *testing.T) {
 	if _, err := wasm.Load(t.Context(), running([]byte(zeros+"\x1c\x01\x7c\x1a")...)); err != nil {
 		t.Errorf("one that a network may have stored no longer loads: %v", err)
 	}
+}
+
+func TestAStoredModuleWhoseSelectNamesAnotherTypeIsCompiled(t *testing.T) {
+	const zero, selectAsF64, store = "\x41\x00", "\x1c\x01\x7c", "\x36\x00\x00"
+	binary := running([]byte(zero + "\x20\x05" + zero + "\x20\x05" + selectAsF64 + store + "\x41\x04\x20\x05" + store)...)
+	compareEngines(t, randomCase{name: "a select of i32 as f64", binary: binary, jobs: make([]puzzle.Job, 1)}, nil)
 }

@@ -80,10 +80,9 @@ func (t *operandTypes) effect(i instruction) (takes int, result byte) {
 		return 1, t.variables[i.operand]
 	case opGlobalGet:
 		return t.effect(t.module.firstValues[i.operand])
-	case opSelect:
+	case opSelect, opSelectTyped:
+		// wazero ignores the type that a select names, so in a stored module that may be wrong.
 		return 3, t.selected()
-	case opSelectTyped:
-		return 3, i.bytes[len(i.bytes)-1]
 	case opCall:
 		return ofCall(t.module.functions[i.operand].Type, 0)
 	case opCallIndirect:
