@@ -16,6 +16,7 @@ type Census struct {
 	stored
 	mu    sync.Mutex
 	taken *tally
+	fault error
 }
 
 // tally is what a record says of its openings.
@@ -38,13 +39,20 @@ func (c *Census) CheckOf(part archive.Part) archive.Check {
 }
 
 // take tries again after a failure.
-func (c *Census) take() (_ *tally, err error) {
+func (c *Census) take() (*tally, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.taken == nil {
-		c.taken, err = c.tallyOpenings()
+		c.taken, c.fault = c.tallyOpenings()
 	}
-	return c.taken, err
+	return c.taken, c.fault
+}
+
+// Fault returns why the last check could not read the record, or nil. No copy of the openings or proofs is to blame for that.
+func (c *Census) Fault() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.fault
 }
 
 func (e stored) tallyOpenings() (*tally, error) {

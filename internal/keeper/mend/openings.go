@@ -136,6 +136,7 @@ func (m *Mender) fetchOpeningsOf(ctx context.Context, from *donors, number uint6
 		return err
 	}
 	if err := m.fetch(ctx, from, openings, census.CheckOf(archive.Openings)); err != nil {
+		m.Report(census.Fault())
 		return err
 	}
 	m.stuckSince.Store(nil)

@@ -162,6 +162,26 @@ func TestDamageThatTwoKeepersShareIsNotCopied(t *testing.T) {
 	})
 }
 
+func TestARottenRecordThatARefillFindsInPlaceIsRepairedAndGetsItsOpenings(t *testing.T) {
+	withArchives(t, func(t *testing.T, a *archives) {
+		a.startWithout(2, a.unpruned)
+		a.startWithout(3, a.unpruned)
+		k, rotten := a.emptied(), bytes.Clone(a.file(secondRecord))
+		rotten[len(rotten)/2] ^= 1
+		get(0, disk.WriteFile(k.disk, secondRecord.Name(), rotten))
+		k.keepOpenings = settled
+		// The daily scan passes while the epoch is still owed.
+		a.busy.Store(true)
+		time.AfterFunc(time.Minute, func() { a.busy.Store(false) })
+		ctx, stop := context.WithTimeout(t.Context(), time.Hour)
+		defer stop()
+		get(0, a.voting(k, 0).Mender.Run(ctx)) // with no mover, which would read the record
+		if !a.holds(k, secondRecord) || !k.Mender.HasOpenings() {
+			t.Errorf("it has the rotten record or lacks openings, and says: %v", k.Mender.Trouble())
+		}
+	})
+}
+
 func TestAnotherHistoryIsNotServedWhileEpochsAreMissingNorTakenForTheKeepersOwn(t *testing.T) {
 	testmode.Full(t)
 	withArchives(t, func(t *testing.T, a *archives) {
