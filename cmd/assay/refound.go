@@ -125,8 +125,11 @@ func (r remains) replay(ctx context.Context) (checkedBooks, error) {
 	if !isRecognised {
 		checked += fmt.Sprintf("It is of the network %x. See that hosts joined by that ID, or give --old-network-id.\n", id)
 	}
-	granting, err := b.Granting(ctx, books)
-	return checkedBooks{Books: books, name: b.Network.GetName(), checked: checked, networkID: id, granting: granting, isRecognised: isRecognised}, err
+	granting, err := b.Granting(ctx, books, r.onTrust)
+	if err != nil {
+		return checkedBooks{}, fmt.Errorf("%w\nThe roles of revoked keys are read from there. Try again, or use the other backup. `assay init --waive evidence` goes on without them", err)
+	}
+	return checkedBooks{Books: books, name: b.Network.GetName(), checked: checked, networkID: id, granting: granting, isRecognised: isRecognised}, nil
 }
 
 // salvage adds to a backup what the survivors have.

@@ -2,7 +2,10 @@ package main
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -133,6 +136,28 @@ func TestARefoundingReopensNoServicesIDs(t *testing.T) {
 	}
 	grant("new", "deposit", "--role", "new")
 	credit(0, "1 credited now", "new", "named", "6")
+}
+
+func TestAnOldEpochThatCannotBeReadStopsNoRefoundingThatIsTakenOnTrust(t *testing.T) {
+	testmode.Full(t)
+	t.Parallel()
+	c, folder := withListedBackup(t)
+	file, public := newKeyFile(t, c)
+	expectOn(t, c, keysCommand(), 0, "", "grant", public, "--may", "deposit", "--limit", "99")
+	for range 3 {
+		c.Play()
+	}
+	c.Until("the backup has the epochs", func() bool { return c.Leader().GetBackups()[0].GetEpoch() > 2 })
+	expectOn(t, c, creditCommand(), 0, "1 credited now", "--id", "last", "host-0", "5", "--operator-key", file)
+	c.Stop(1)
+	// A link to itself fails to open, as a file on a bad sector fails to read.
+	index := filepath.Join(folder, "archive", "0000000001.index")
+	noError(t, errors.Join(os.Remove(index), os.Symlink(index, index)))
+	if _, err := foundFromSnapshot(t, folder, time.Unix(1, 0), waiveNothing, "--confirmed", "last", naming(t, folder)); err == nil || !strings.Contains(err.Error(), "--waive evidence") {
+		t.Errorf("with no waiver, init says %v", err)
+	}
+	_, err := foundFromSnapshot(t, folder, time.Unix(1, 0), "--waive=evidence")
+	noError(t, err)
 }
 
 func TestNoOrderPassesForAFoundersNote(t *testing.T) {

@@ -12,7 +12,8 @@ import (
 
 // Granting returns the orders of some books that set grants or the payments key, from the first. It returns none if no role
 // has used an ID. It passes over an epoch that is lost or damaged, since that must not keep a backup from founding a network.
-func (b *Backup) Granting(ctx context.Context, books Books) (granting []*pb.Order, _ error) {
+// A failed read may work next time, so it passes over that only if it is told to.
+func (b *Backup) Granting(ctx context.Context, books Books, passesFailedReads bool) (granting []*pb.Order, _ error) {
 	if !slices.ContainsFunc(books.GetOrders(), func(past *pb.PastOrder) bool { return past.GetRole() != protocol.NoRole }) {
 		return nil, nil
 	}
@@ -35,7 +36,7 @@ func (b *Backup) Granting(ctx context.Context, books Books) (granting []*pb.Orde
 			whole, err = b.ordersFrom(ctx, read, setsGrants)
 			order = findOrder(whole, past)
 		}
-		if isFailedRead(err) || ctx.Err() != nil {
+		if isFailedRead(err) && !passesFailedReads || ctx.Err() != nil {
 			return nil, cmp.Or(ctx.Err(), err)
 		}
 		if setsGrants(order) {
