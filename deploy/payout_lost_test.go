@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/assay/internal/keeper/keepertest"
 	"kestrelgrid.example/assay/internal/operator"
 	"kestrelgrid.example/assay/internal/support/canon"
+	"kestrelgrid.example/assay/internal/support/knownbug"
 )
 
 func TestAReturnThatTheBankMayHaveForgottenBetweenTwoRunsIsNamed(t *testing.T) {
@@ -24,6 +25,18 @@ func TestAReturnThatTheBankMayHaveForgottenBetweenTwoRunsIsNamed(t *testing.T) {
 	p.wantExit("pay --settled "+kept.id, 4, back.id)
 	p.wantExit("pay --return-to "+back.id+"="+back.account+" && cat forgotten >>bank.log", 0, "Returned 100")
 	p.wantAllPaid(earned)
+}
+
+func TestKnownIssueAnOldFolderCreditsWhatWasSettledByItsPayoutsNumber(t *testing.T) {
+	t.Parallel()
+	p, _ := newPayerOwing(t, 1)
+	p.wantExit("pay && cp -a payouts copy", 0, "Sent 100")
+	m := p.payments()[0]
+	p.Advance(overAMonth)
+	p.settle()
+	p.wantExit(": >bank.log; pay --settled 1", 0, "")
+	_, out := p.exit("rm -r payouts && mv copy payouts && pay --return-to " + m.id + "=" + m.account)
+	knownbug.Want(t, len(p.payments()) == 0, "the settled payment is credited and paid again: %s", out)
 }
 
 func TestABankMayForgetWhatEveryRunHasWatched(t *testing.T) {

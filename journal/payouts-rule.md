@@ -81,4 +81,5 @@ It costs a rewrite of each watched file in every run, a second look-up for each 
 
 - If the bank forgets an ID within the watch, and the folder has no word of it either, the payment is sent again.
 - A lost payout is not found if version 7 made it, if the bank has forgotten it, or if it follows a lost one of which the bank has nothing.
+- `--settled NUMBER` marks no payment on the record once the debit is older than the watch, since that could take an order for each of very many. So an old folder still obeys `--return-to` for one (`TestKnownIssueAnOldFolderCreditsWhatWasSettledByItsPayoutsNumber`, found by a tester, which is a model).
 - A file that was lost before this release first ran looks like one that was removed on purpose.
