@@ -513,3 +513,4 @@ at 12f23fd and, from 59 on, at 6be6c20. A letter tells the causes of one entry a
 | new | [A stored module with a mistyped select lost its compiled code](a-mistyped-select-was-not-compiled.md) |
 | new | [An old index that could not be read stopped a refounding](an-unreadable-index-stopped-a-refounding.md) |
 | new | [A keeper's own rotten record refused every copy of its openings](a-rotten-record-refused-every-opening.md) |
+| new | [The compiler gave wrong signs of two lanes on arm64](signs-of-two-lanes-on-arm64.md) |

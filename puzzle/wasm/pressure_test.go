@@ -101,6 +101,19 @@ func (s *setting) amongDeadValues() []byte {
 	return s.module(join(pick(s.chance, afterLoop, inArm, join(neverUsed, code)), s.hashOf(to)))
 }
 
+// beforeACall runs the operator among live values, and keeps its result over a call, so that wazero must store that.
+func (s *setting) beforeACall() []byte {
+	first := len(s.variables)
+	s.variables = join(s.variables, slices.Repeat([]byte{tI64}, 32))
+	code, to := s.compute()
+	copyNothing := []byte{0x41, 0, 0x41, 0, 0x41, 0, 0xfc, 10, 0, 0}
+	code = join(code, copyNothing, s.hashOf(to))
+	for place := first; place < len(s.variables); place++ {
+		code = join(code, s.hashOf(place))
+	}
+	return s.module(code)
+}
+
 // everyOperator returns the operators, and also those that can trap or have immediates, by the type of their result.
 func everyOperator() map[byte][]operator {
 	all := maps.Clone(operators)
@@ -129,7 +142,9 @@ func everyOperator() map[byte][]operator {
 // Without the meter's detours, this finds most of the instructions that they go round.
 func TestNoOperatorIsMiscompiled(t *testing.T) {
 	t.Parallel()
-	for name, build := range map[string]func(*setting) []byte{"arm": (*setting).inSecondArm, "dead": (*setting).amongDeadValues} {
+	for name, build := range map[string]func(*setting) []byte{
+		"arm": (*setting).inSecondArm, "dead": (*setting).amongDeadValues, "call": (*setting).beforeACall,
+	} {
 		for layout := range *layouts {
 			t.Run(fmt.Sprint(name, " in layout ", layout), func(t *testing.T) {
 				t.Parallel()

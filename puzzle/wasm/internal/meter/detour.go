@@ -29,6 +29,7 @@ const (
 	vectorAnd        = 78
 	vectorXor        = 81
 	vectorOr         = 80
+	vectorSignsOf64  = 196
 	vectorWidenLowU  = 201
 	vectorF64Sub     = 241
 	vectorF64FromU32 = 255
@@ -78,6 +79,8 @@ func (b *body) compute(i instruction) {
 		b.copySign(integers64)
 	case i.op == opVector && i.operand == vectorF64FromU32:
 		b.convertUnsignedLanes()
+	case i.op == opVector && i.operand == vectorSignsOf64:
+		b.signsOfHalves()
 	case i.op == opVector && i.operand == vectorBitselect:
 		b.selectBits()
 	case i.op == opVector && (within(i.operand, vectorNarrow8S, vectorNarrow8U) || within(i.operand, vectorNarrow16S, vectorNarrow16U)):
@@ -172,6 +175,16 @@ func (b *body) selectBits() {
 	b.op(opVector, vectorAnd)
 	b.local(opLocalGet, localOtherVector)
 	b.op(opVector, vectorXor)
+}
+
+// signsOfHalves writes an i64x2.bitmask. On arm64 the instruction can give a half-made result if registers are short.
+func (b *body) signsOfHalves() {
+	const signPlace = 63
+	b.local(opLocalTee, localVector)
+	b.put(opVector, vectorExtractI64, 0, opI64Const, signPlace, integers64.shr)
+	b.local(opLocalGet, localVector)
+	b.put(opVector, vectorExtractI64, 1, opI64Const, signPlace, integers64.shr)
+	b.put(opI64Const, 1, integers64.shl, integers64.or, opI32Wrap)
 }
 
 // remainder writes left - left / right * right. On arm64 the instruction loses its quotient if registers are short.
