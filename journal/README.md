@@ -221,6 +221,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 | [Scale](scale.md) | The bottlenecks from 4,000 hosts to 100,000, and a plan for a million. |
 | [Commands and endpoints](interfaces.md) | What was slow at 100,000 hosts, what failed at a million, and memory over 200 epochs. |
 | [Commands against version 6](commands-against-version-6.md) | A debit read one account a call. No other command had become twice as slow. |
+| [Timings of the speed work](timings-of-the-speed-work.md) | On 32 idle cores keepers need 49% less CPU a claim for matmul, and 18% less for an unseen scalar module. Cheap puzzles gained nothing. |
 | [Rules 3 on one machine](one-machine.md) | Old against new and CometBFT, the floor of `checks.toml`, and why two goals are missed. |
 | [The target, played](target.md) | 100,000 hosts on a module are settled through the bad day in 367 s, and lose 1.06% of a minute's pay to their own crowd. |
 | [The target on one machine](target-on-one-machine.md) | What a host costs, how many one machine holds, and what only a cluster can answer. |

@@ -55,7 +55,7 @@ SeaweedFS did not get as far as a bucket in the namespace. The cause was not sou
 
 ## What stands in the way
 
-- A share of a half at 1 Gbit/s or more has not been shown. It needs larger epochs and idle cores.
+- On idle cores, 70 MB had [shares of 0.74 and 0.89](timings-of-the-speed-work.md#a-refill) at 1 Gbit/s. Faster links have not been tried.
 - A small file costs a TLS handshake or two, which were 15% of the keeper's CPU here. Peers keep two idle connections, and a question that is given up closes one.
 - The share leaves out pauses. Copying still stops from the last tenth of the work until the claims are decided, and in escalation. Claims that are never opened count as undecided until the midpoint.
 - Each of the last 48 epochs is still unpacked once, for its proofs.
