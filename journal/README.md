@@ -214,6 +214,7 @@ These twelve decisions make today's design. Each page opens with what holds now.
 
 | page | decided or measured |
 | --- | --- |
+| [Halving the bad day](halving-the-bad-day.md) | 100,000 hosts before and after the work on speed, five epochs of faults, and what stands in the way. |
 | [Where the time goes](where-the-time-goes.md) | 100,000 hosts on separate machines: each phase, each role's cores, the limit, and what was done about it. |
 | [From seal to final](speed.md) | The steps that made 4,000 hosts three times as fast, and the targets missed. |
 | [The peers](peers.md) | The same rules on a tuned CometBFT, and what makes it a fair peer. |
